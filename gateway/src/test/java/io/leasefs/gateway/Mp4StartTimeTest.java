@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.leasefs.testkit.Clips;
-import io.leasefs.testkit.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,7 +79,6 @@ class Mp4StartTimeTest extends EmbeddedGatewayTestCase {
     }
 
     @Test
-    @ExpectedFailure("with delayed video and B-frames, a start just before a key frame begins at that key frame")
     void startsDelayedVideoWithReorderedFramesBeforeTheTime(@TempDir Path directory) throws Exception {
         String path = "/late-reordered-video.mp4";
         gateway.putFile(
@@ -89,6 +88,34 @@ class Mp4StartTimeTest extends EmbeddedGatewayTestCase {
                         + " -movflags default_base_moof+delay_moov+frag_keyframe -"));
 
         assertThat(decodeFrames(directory, path + "?follow&start=4.95").size()).isEqualTo(100);
+    }
+
+    /** The key frames are presented at {@code firstSeconds} and at each second after it. */
+    @ParameterizedTest
+    @CsvSource({
+        "/shifted.mp4, 3, 3, +delay_moov+frag_keyframe",
+        "/shifted-inner.mp4, 3, 3, +delay_moov -frag_duration 2500000",
+        "/shifted-negative.mp4, 3, 3, +delay_moov+frag_keyframe+negative_cts_offsets",
+        "/reordered.mp4, 0, 0.08, +empty_moov+frag_keyframe",
+        "/reordered-inner.mp4, 0, 0.08, +empty_moov -frag_duration 2500000"
+    })
+    void comparesStartWithPresentationTime(
+            String path, int delaySeconds, double firstSeconds, String flags, @TempDir Path directory)
+            throws Exception {
+        gateway.putFile(
+                path,
+                Clips.runFfmpeg(
+                        "-itsoffset " + delaySeconds + " -f lavfi -i testsrc2=size=160x120:rate=25 -frames:v 125"
+                                + " -fps_mode passthrough -c:v libx264 -preset veryfast -bf 3 -g 25 -sc_threshold 0 -f mp4"
+                                + " -movflags default_base_moof" + flags + " -"));
+
+        for (int index = 2; index < 5; index++) {
+            String target = path + "?follow&start=%.2f";
+            assertThat(decodeFrames(directory, String.format(Locale.ROOT, target, firstSeconds + index - 0.01)))
+                    .hasSize(150 - 25 * index);
+            assertThat(decodeFrames(directory, String.format(Locale.ROOT, target, firstSeconds + index)))
+                    .hasSize(125 - 25 * index);
+        }
     }
 
     @ParameterizedTest

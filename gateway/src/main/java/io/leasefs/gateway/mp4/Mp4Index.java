@@ -53,11 +53,11 @@ public final class Mp4Index {
         return fragments.isEmpty() ? headerLength : fragments.getLast().endOffset();
     }
 
-    /** Returns the offset of the last fragment that has a key frame at or before {@code seconds}. */
+    /** Returns the offset of the last fragment that has a key frame that is presented at or before {@code seconds}. */
     public long findOffset(double seconds) {
         Mp4Track track = tracks.getFirst();
         return listSamples(track).stream()
-                .filter(samples -> samples.hasKeyFrameUntil(seconds * track.timescale()))
+                .filter(samples -> samples.hasKeyFrameUntil(track.convertToTrackTime(seconds)))
                 .mapToLong(Samples::fragmentOffset)
                 .reduce(headerLength, Math::max);
     }

@@ -19,15 +19,13 @@ public record Mp4Start(long offset, ImmutableSortedMap<Long, ByteString> trimmed
     /** No further box is trimmed once the trimmed ones have this size. */
     private static final int MAX_TRIMMED_BYTES = 1 << 20;
 
-    /** Selects the last key frame at or before {@code fileSeconds}, or the whole file if no fragment has one. */
-    public static Mp4Start findStart(Mp4Index index, double fileSeconds, Mp4Indexer.FileReader file)
-            throws IOException {
+    /** Selects the last key frame at or before {@code seconds}, or the whole file if no fragment has one. */
+    public static Mp4Start findStart(Mp4Index index, double seconds, Mp4Indexer.FileReader file) throws IOException {
         Mp4Track track = index.getTracks().getFirst();
-        double seconds = fileSeconds - computeDelaySeconds(index.getTracks());
         long keyFragmentOffset = index.findOffset(seconds);
         Samples keySamples = index.listSamples(track).stream()
                 .filter(samples -> samples.fragmentOffset() == keyFragmentOffset
-                        && samples.hasKeyFrameUntil(seconds * track.timescale()))
+                        && samples.hasKeyFrameUntil(track.convertToTrackTime(seconds)))
                 .findFirst()
                 .orElse(null);
         if (keySamples == null) {
@@ -40,13 +38,6 @@ public record Mp4Start(long offset, ImmutableSortedMap<Long, ByteString> trimmed
             // A malformed fragment is sent as it is stored.
             return new Mp4Start(offset, ImmutableSortedMap.of());
         }
-    }
-
-    /** Returns how long after the earliest track the edit lists start the first one. */
-    private static double computeDelaySeconds(List<Mp4Track> tracks) {
-        double startSeconds =
-                tracks.stream().mapToDouble(Mp4Track::shiftSeconds).min().orElseThrow();
-        return Math.max(0, tracks.getFirst().shiftSeconds() - Math.max(0, startSeconds));
     }
 
     /**
@@ -75,10 +66,10 @@ public record Mp4Start(long offset, ImmutableSortedMap<Long, ByteString> trimmed
             throws IOException, UnindexableException {
         List<Mp4Track> tracks = index.getTracks();
         ByteBuffer keyBox = readBox(keySamples.fragmentOffset(), file);
-        long keyTime = tracks.getFirst()
-                .removeLeadingSamples(
-                        Mp4Boxes.getChild(keyBox, "moof"),
-                        seconds * tracks.getFirst().timescale());
+        Mp4Track keyTrack = tracks.getFirst();
+        ByteBuffer keyFragment = Mp4Boxes.getChild(keyBox, "moof");
+        long keyTime = keyTrack.removeLeadingSamples(
+                keyFragment, (double) keyTrack.findKeyFrameTime(keyFragment, keyTrack.convertToTrackTime(seconds)));
         if (keyTime == keySamples.startTime()) {
             return ImmutableSortedMap.of();
         }

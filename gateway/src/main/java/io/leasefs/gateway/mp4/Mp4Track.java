@@ -27,6 +27,10 @@ record Mp4Track(
     private static final long VIDEO_HANDLER = 0x76696465;
     private static final long EMPTY_EDIT_TIME = -1;
     private static final long SAMPLE_IS_NOT_SYNC = 0x10000;
+    private static final long NO_KEY_FRAME = Long.MAX_VALUE;
+
+    /** Tools print times in microseconds, and such a time of a key frame must select that frame. */
+    private static final double TOLERANCE_SECONDS = 1e-6;
 
     // The flags of a tfhd box.
     private static final int BASE_DATA_OFFSET = 0x1;
@@ -46,7 +50,7 @@ record Mp4Track(
     /**
      * The samples of one track in the fragment at {@code fragmentOffset}.
      *
-     * @param firstKeyFrameTime -1 if none of them is a key frame
+     * @param firstKeyFrameTime the presentation time of the first key frame, or {@link #NO_KEY_FRAME}
      */
     record Samples(
             long trackId,
@@ -55,13 +59,14 @@ record Mp4Track(
             long endTime,
             boolean startsWithKeyFrame,
             long firstKeyFrameTime) {
-        boolean hasKeyFrameUntil(double maxTime) {
-            return startsWithKeyFrame ? startTime <= maxTime : firstKeyFrameTime >= 0 && firstKeyFrameTime <= maxTime;
+        boolean hasKeyFrameUntil(double maxPresentationTime) {
+            return firstKeyFrameTime != NO_KEY_FRAME && firstKeyFrameTime <= maxPresentationTime;
         }
     }
 
-    /** {@code sampleIndex} and {@code dataOffset} are relative to the first sample of the run. */
-    private record KeyFrame(long time, int runIndex, int sampleIndex, long dataOffset, long flags) {}
+    /** {@code time} is the decoding time. {@code sampleIndex} and {@code dataOffset} are relative to the first sample of the run. */
+    private record KeyFrame(
+            long time, long presentationTime, int runIndex, int sampleIndex, long dataOffset, long flags) {}
 
     /** Returns the tracks of a movie, the video tracks first. */
     static List<Mp4Track> parseMovie(ByteBuffer moov) throws UnindexableException {
@@ -140,6 +145,25 @@ record Mp4Track(
         }
     }
 
+    /** Converts a time of the file, as a player shows it, to a presentation time of this track. */
+    double convertToTrackTime(double fileSeconds) {
+        return (fileSeconds + TOLERANCE_SECONDS - shiftSeconds) * timescale;
+    }
+
+    /** Returns the decoding time of the last key frame in {@code moof} that is presented by {@code maxPresentationTime}, or -1. */
+    long findKeyFrameTime(ByteBuffer moof, double maxPresentationTime) throws UnindexableException {
+        for (ByteBuffer traf : listChildren(moof, "traf")) {
+            ByteBuffer tfhd = getChild(traf, "tfhd");
+            if (getUnsignedInt(tfhd, 4) == id) {
+                return listKeyFrames(traf, tfhd, Integer.MAX_VALUE).stream()
+                        .filter(keyFrame -> keyFrame.presentationTime() <= maxPresentationTime)
+                        .mapToLong(KeyFrame::time)
+                        .reduce(-1, Math::max);
+            }
+        }
+        return -1;
+    }
+
     /** Returns null if the fragment has no samples of this track. */
     @Nullable
     Samples parseFragment(long fragmentOffset, ByteBuffer moof) throws UnindexableException {
@@ -172,21 +196,18 @@ record Mp4Track(
                 SAMPLE_FLAGS,
                 sampleFlags);
         sampleFlags = getOptionalField(firstRun, 8, DATA_OFFSET, FIRST_SAMPLE_FLAGS, sampleFlags);
-        if ((sampleFlags & SAMPLE_IS_NOT_SYNC) == 0) {
-            return new Samples(id, fragmentOffset, startTime, endTime, true, startTime);
-        }
         List<KeyFrame> keyFrames = listKeyFrames(traf, tfhd, 1);
         return new Samples(
                 id,
                 fragmentOffset,
                 startTime,
                 endTime,
-                false,
-                keyFrames.isEmpty() ? -1 : keyFrames.getFirst().time());
+                (sampleFlags & SAMPLE_IS_NOT_SYNC) == 0,
+                keyFrames.isEmpty() ? NO_KEY_FRAME : keyFrames.getFirst().presentationTime());
     }
 
     /**
-     * Removes this track's samples before its last key frame at or before {@code maxTime} from {@code moof}, without changing
+     * Removes this track's samples before its last key frame at or before the decoding time {@code maxTime} from {@code moof}, without changing
      * any box's size. They remain if they are encrypted, or if no field can hold the key frame's offset or time. Returns the
      * time of the first remaining sample, or -1 if {@code moof} lacks this track.
      */
@@ -260,7 +281,9 @@ record Mp4Track(
                     flags = getOptionalField(trun, 8, DATA_OFFSET, FIRST_SAMPLE_FLAGS, flags);
                 }
                 if ((flags & SAMPLE_IS_NOT_SYNC) == 0) {
-                    keyFrames.add(new KeyFrame(time, runIndex, index, dataOffset, flags));
+                    int timeOffset = (int) getOptionalField(
+                            trun, offset, SAMPLE_DURATION | SAMPLE_SIZE | SAMPLE_FLAGS, SAMPLE_TIME_OFFSET, 0);
+                    keyFrames.add(new KeyFrame(time, time + timeOffset, runIndex, index, dataOffset, flags));
                     if (keyFrames.size() == maxKeyFrameCount) {
                         return keyFrames;
                     }
