@@ -5,7 +5,9 @@
 - **Cause:** A live upload takes its path at once, and only the response has its id.
 - **Fix:** From log version 6 on, the creation of a live upload removes a suspended, empty upload of the same token at its path. Returning the
   existing URL was rejected: two clients that share a token could then mix their streams in one file.
-- **Cost:** The client waits until the first lease has ended, 30 or 60 s by default, and its source loses what it cannot buffer. tus has no key that
-  tells a retry from a second client, so an upload that still has a writer must keep its path. A client that sends no byte for `idle.timeout` can lose
+  A gateway that stays alive kept the first lease for 60 s. It now ends that lease for a repeated `POST`, if the upload has had no request
+  in its first 3 s. A replacement is not replaced in that way, so two clients cannot displace each other in turn.
+- **Cost:** Through another gateway, or after its death, the client waits until the first lease has ended, 30 or 60 s by default, and its source loses what it cannot buffer. tus has no key that
+  tells a retry from a second client, so an upload that may have a client must keep its path. A client that sends no request in its first 3 s can lose
   its path to another one with the same token.
-- **Test:** `ResumableUploadTest#creationReplacesSuspendedEmptyUploadOfSameToken` and `UploadEditorTest#creationReplacesSuspendedEmptyUploadSinceVersion6`.
+- **Test:** `ResumableUploadTest#creationReplacesSuspendedEmptyUploadOfSameToken`, `#creationReplacesUnusedUploadOfSameGateway` and `UploadEditorTest#creationReplacesSuspendedEmptyUploadSinceVersion6`.

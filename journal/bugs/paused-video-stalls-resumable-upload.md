@@ -8,7 +8,7 @@
 - **Fix:** [A pause ends a frame](paused-video-blocks-boundaries.md) that shows its end. All other streams without a boundary have one rule:
   overlapping frames, a stream that stops inside a PES packet, and a pause after a full packet. When a request only repeats the previous
   one, the client can send nothing new, so the gateway forces a boundary. It first disregards the paused streams. If that gives none, and the
-  request holds a whole video frame, it takes the start of the last one. A request inside one frame still gets 409.
+  request holds parts of two video frames, it takes the start of the last one. A request inside one frame still gets 409.
 - **Rejected:** A limit in bytes for every writer [tore frames](short-pause-tore-a-frame.md) that would have got a boundary later. An
   acknowledged offset beyond the flush point would not survive a recovery.
 - **Cost:** One repeated request per forced boundary. The file ends inside a frame if the client never continues from it. If the last video frame

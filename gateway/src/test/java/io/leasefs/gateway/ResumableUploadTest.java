@@ -18,6 +18,7 @@ import io.leasefs.testkit.SeededContent;
 import java.io.ByteArrayOutputStream;
 import java.net.SocketException;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -120,11 +121,72 @@ class ResumableUploadTest extends EmbeddedGatewayTestCase {
         assertThat(gateway.readFile(path)).isEqualTo(TEXT);
     }
 
+    @Test
+    void creationReplacesUnusedUploadOfSameGateway() throws Exception {
+        String usedTarget = tus.getCreationTarget() + "-used";
+        String usedLocation = sendCreation(first, usedTarget, gateway.token)
+                .headers()
+                .firstValue("Location")
+                .orElseThrow();
+        assertThat(getOffset(tus.sendPatch(first, usedLocation, 0, new byte[0], "")))
+                .isZero();
+        String lostLocation = tus.createUpload("Upload-Defer-Length: 1");
+        Thread.sleep(3100);
+
+        assertThat(sendCreation(first, usedTarget, gateway.token).statusCode()).isEqualTo(409);
+        String location = tus.createUpload("Upload-Defer-Length: 1");
+        assertThat(tus.sendPatch(first, lostLocation, 0, TEXT, "").statusCode()).isEqualTo(404);
+        Thread.sleep(3100);
+
+        assertThat(sendCreation(first, tus.getCreationTarget(), gateway.token).statusCode())
+                .as("two clients must not replace each other in turn")
+                .isEqualTo(409);
+        assertThat(getOffset(tus.sendPatch(first, location, 0, TEXT, ""))).isEqualTo(TEXT.length);
+        assertThat(gateway.readFile(path)).isEqualTo(TEXT);
+    }
+
+    /** Each frame of the two video streams has 600 KB, so no request of 1 MiB holds the start and the end of one. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, Integer.MAX_VALUE})
+    void advancesThroughOverlappingFramesAboveHalfOfRequest(int requestCountPerGateway) throws Exception {
+        var stream = new ByteArrayOutputStream();
+        stream.writeBytes(createTablePacket());
+        int framePacketCount = 3200;
+        for (int index = 0; index < 5 * framePacketCount; index++) {
+            for (int streamIndex = 0; streamIndex < 2; streamIndex++) {
+                int packetIndex = index - streamIndex * framePacketCount / 2;
+                byte[] packet = createPacket(
+                        packetIndex < 0 ? 0x1FFF : 256 + streamIndex,
+                        packetIndex >= 0 && packetIndex % framePacketCount == 0,
+                        ByteBuffer.allocate(184).putInt(0x1E0).array());
+                packet[3] |= (byte) (index % 16);
+                stream.writeBytes(packet);
+            }
+        }
+        byte[] content = stream.toByteArray();
+        int requestBytes = 1 << 20;
+        String location = tus.createUpload("Upload-Defer-Length: 1");
+        int offset = 0;
+        for (int requestCount = 0; offset + requestBytes < content.length; requestCount++) {
+            assertThat(requestCount).isLessThan(40);
+            boolean isFirstGateway = requestCount / 2 / requestCountPerGateway % 2 == 0;
+            byte[] body = Arrays.copyOfRange(content, offset, offset + requestBytes);
+            offset = getOffset(tus.sendPatch(isFirstGateway ? first : second, location, offset, body, ""));
+        }
+        byte[] lastBody = Arrays.copyOfRange(content, offset, content.length);
+        getOffset(tus.sendPatch(first, location, offset, lastBody, "Upload-Length: " + content.length));
+
+        assertThat(gateway.readWhenClosed(path)).isEqualTo(content);
+    }
+
     private int repeatCreation(String token) throws Exception {
+        return sendCreation(second, tus.getCreationTarget(), token).statusCode();
+    }
+
+    private HttpResponse<byte[]> sendCreation(String address, String target, String token) throws Exception {
         String headers = "Upload-Defer-Length: 1; Authorization: Bearer " + token;
-        return gateway.sendRequest(tus.createTusRequest(second, tus.getCreationTarget(), headers)
-                        .POST(BodyPublishers.noBody()))
-                .statusCode();
+        return gateway.sendRequest(
+                tus.createTusRequest(address, target, headers).POST(BodyPublishers.noBody()));
     }
 
     @Test

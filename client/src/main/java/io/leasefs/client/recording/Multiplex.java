@@ -65,8 +65,11 @@ final class Multiplex {
     private int primaryFrameCountSinceBoundary;
     private long lastPacketEndOffset;
 
-    /** The start of the latest frame of video, or of the primary stream, after which another one has started. */
-    private long wholeFrameOffset = -1;
+    /** The end of the last packet of video, or of the primary stream. */
+    private long videoEndOffset = -1;
+
+    /** The value of {@code videoEndOffset} when the latest such frame started. */
+    private long previousVideoEndOffset = -1;
 
     /** The start of the primary stream's current frame, or -1 if that can no longer become a boundary. */
     private long primaryFrameOffset = -1;
@@ -109,7 +112,7 @@ final class Multiplex {
                 - Math.min(SHORT_PAUSE_BYTES, (lastPacketEndOffset - boundary) / FORCED_PAUSE_DIVISOR);
         openStreams.removeIf(stream -> stream.refutableOffset < pauseOffset);
         confirmCandidates();
-        if (results.getBoundary() == boundary && wholeFrameOffset >= boundary) {
+        if (results.getBoundary() == boundary && previousVideoEndOffset > boundary) {
             primaryFrameCountSinceBoundary = MAX_FRAME_COUNT_PER_BOUNDARY;
             results.addBoundary(primaryFrameOffset > boundary ? primaryFrameOffset : lastPacketEndOffset);
         }
@@ -158,6 +161,9 @@ final class Multiplex {
             keyFrameFinder.addPayload(packet);
         }
         if (event == ElementaryStream.Event.CONTINUATION || event == ElementaryStream.Event.FRAME_START) {
+            if (stream.isVideo() || isPrimary) {
+                videoEndOffset = endOffset;
+            }
             stream.refutableOffset = endOffset;
             openStreams.remove(stream);
             if (stream.isOpen()) {
@@ -177,8 +183,8 @@ final class Multiplex {
         if (stream.isSection()) {
             return;
         }
-        if ((stream.isVideo() || stream.equals(primaryStream)) && !stream.recentFrameOffsets.isEmpty()) {
-            wholeFrameOffset = Math.max(wholeFrameOffset, stream.recentFrameOffsets.getLast());
+        if (stream.isVideo() || stream.equals(primaryStream)) {
+            previousVideoEndOffset = videoEndOffset;
         }
         stream.recentFrameOffsets.addLast(frameOffset);
         int pauseFrameCount = stream.isVideo() ? SHORT_PAUSE_VIDEO_FRAME_COUNT : SHORT_PAUSE_AUDIO_FRAME_COUNT;

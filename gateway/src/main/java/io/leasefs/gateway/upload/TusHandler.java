@@ -70,13 +70,19 @@ public final class TusHandler {
     }
 
     private void createUpload(TusRequest request, Token token) throws IOException {
-        TusSession session = sessions.createSession(token, request.path(), request.getCreationLength());
+        OptionalLong uploadLength = request.getCreationLength();
+        boolean isReplacement = uploadLength.isEmpty() && sessions.suspendUnusedUpload(token, request.path());
+        TusSession session = sessions.createSession(token, request.path(), uploadLength);
         TusSessions.Key key = request.createKey(
                 token, session.writer().getFileId(), session.uploadLength().isEmpty());
         if (session.uploadLength().equals(OptionalLong.of(0))) {
             session.writer().completeFile();
         } else {
             sessions.keepSession(key, session);
+        }
+        // Two clients with one token and path would otherwise replace each other's uploads in turn.
+        if (key.isLive() && !isReplacement) {
+            sessions.recordCreation(key);
         }
         request.exchange().setHeader("Location", request.formatLocation(key));
         request.exchange().sendEmptyResponse(HttpStatus.CREATED_201);

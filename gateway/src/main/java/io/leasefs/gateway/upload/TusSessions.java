@@ -8,6 +8,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.LeaseFsOutputStream;
 import io.leasefs.http.HttpStatusException;
+import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.error.LeaseLostException;
 import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.CreateFile;
@@ -32,12 +33,22 @@ final class TusSessions {
     private static final long MAX_POLL_DELAY_MILLIS = 250;
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(30);
 
+    /** A repeated creation is refused for this long, so that the client of the first can send its first request. */
+    private static final Duration FIRST_REQUEST_TIMEOUT = Duration.ofSeconds(3);
+
     /** Identifies an upload. {@code isLive} means that it was created without a length, and is visible as it grows. */
     record Key(Token token, UploadId id, boolean isLive) {}
+
+    private record Target(Token token, String path) {}
+
+    private record Creation(Key key, long nanoTime) {}
 
     private final LeaseFsClient sharedClient;
     private final UploadWriter.FlushSchedule flushSchedule;
     private final Cache<Key, TusSession> idleSessions;
+
+    /** The live uploads whose URL no request to this gateway has used. Their client may not have received it. */
+    private final Cache<Target, Creation> unusedCreations;
 
     TusSessions(
             LeaseFsClient sharedClient,
@@ -46,6 +57,10 @@ final class TusSessions {
             int maxIdleCount) {
         this.sharedClient = sharedClient;
         this.flushSchedule = flushSchedule;
+        this.unusedCreations = CacheBuilder.newBuilder()
+                .maximumSize(maxIdleCount)
+                .expireAfterWrite(idleTimeout)
+                .build();
         this.idleSessions = CacheBuilder.newBuilder()
                 .maximumSize(maxIdleCount)
                 .expireAfterWrite(idleTimeout)
@@ -56,6 +71,44 @@ final class TusSessions {
                 })
                 .build();
         flushSchedule.timer().scheduleWithFixedDelay(idleSessions::cleanUp, 1, 1, TimeUnit.SECONDS);
+    }
+
+    void recordCreation(Key key) {
+        unusedCreations.put(new Target(key.token(), key.id().getPath()), new Creation(key, System.nanoTime()));
+    }
+
+    private void recordUse(Key key) {
+        unusedCreations
+                .asMap()
+                .computeIfPresent(
+                        new Target(key.token(), key.id().getPath()),
+                        (_, creation) -> creation.key().equals(key) ? null : creation);
+    }
+
+    /**
+     * Suspends the upload at {@code path} if it has had no request within {@link #FIRST_REQUEST_TIMEOUT}, and returns whether it did.
+     * The leader lets a creation replace a suspended upload only if that is empty.
+     */
+    boolean suspendUnusedUpload(Token token, String path) throws IOException {
+        var target = new Target(token, path);
+        Creation creation = unusedCreations.getIfPresent(target);
+        if (creation == null
+                || System.nanoTime() - creation.nanoTime() < FIRST_REQUEST_TIMEOUT.toNanos()
+                || !unusedCreations.asMap().remove(target, creation)) {
+            return false;
+        }
+        // The client may use another gateway, which has then fenced this one's writer.
+        TusSession session = idleSessions.getIfPresent(creation.key());
+        if (session == null || session.writer().hasFailed()) {
+            return false;
+        }
+        try {
+            fenceUpload(creation.key());
+            return true;
+        } catch (HttpStatusException | LeaseFsException _) {
+            // The upload may be deleted or held. The creation reports whether the path is free.
+            return false;
+        }
     }
 
     /** A file of known length appears whole or not at all. */
@@ -78,6 +131,7 @@ final class TusSessions {
      * received at most {@code maxLength} bytes. */
     @Nullable
     TusSession takeSession(Key key, long offset, long maxLength) {
+        recordUse(key);
         TusSession session = idleSessions.asMap().remove(key);
         if (session != null
                 && (session.writer().getFlushedLength() != offset
@@ -95,6 +149,7 @@ final class TusSessions {
 
     /** Fences the upload's writer, which may run on any gateway, and returns a status that is suspended or complete. */
     UploadStatus fenceUpload(Key key) throws IOException {
+        recordUse(key);
         TusSession idleSession = idleSessions.asMap().remove(key);
         if (idleSession != null) {
             idleSession.writer().abortFile();
