@@ -5,9 +5,14 @@
 
 **Cause.** A stop keeps the input from the last key frame on, and only new input makes that remainder uploadable. A full spool reads none.
 
-**Fix.** Such a recorder reads until a boundary follows the previous file's end. The first fix allowed one append, and the next test showed that an MP4 fragment or a
-short read needs more.
+Two fixes for that case were incomplete, as the next tests showed. The first allowed one append, but an MP4 fragment or a short read needs more. The second read up to
+three eighths of the capacity: with larger fragments `record` exited with 1 and dropped the header, so that no later file played. And a restart with a
+`--spool-size` below one old data file still read nothing.
 
-**Cost.** The spool can exceed `--spool-size` by up to three eighths of it.
+**Fix.** One rule covers them. A spool that is full and has nothing for the cluster is flushed at its last boundary at once, or else reads up to the next one.
+`record` exits only if the bytes after the last boundary exceed the capacity by themselves, and then keeps them and the header for a restart.
 
-**Test.** `StreamSplitterTest.continuesRemainderThatFillsTheSpool`.
+**Cost.** The spool can exceed `--spool-size` by one fragment or frame.
+
+**Test.** In `StreamSplitterTest`, `continuesRemainderThatFillsTheSpool`, `continuesFullRemainderWithLargeFragments` and
+`readsInputIfOneEarlierDataFileExceedsTheSpool`.

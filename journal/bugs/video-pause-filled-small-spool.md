@@ -7,6 +7,6 @@ packet made `record` exit with 1.
 
 **Fix.** A spool that is full without a boundary forces one, as a tus request that cannot advance does. `record` exits only if there is still none.
 
-**Cost.** If the frame continues after such a pause, a cut in the pause tears it. Each time the spool fills, stdin waits 2 s for the flush.
+**Cost.** If the frame continues after such a pause, a cut in the pause tears it.
 
 **Test.** `StreamSplitterTest.continuesIfPauseAfterFullPacketFillsSpool`.

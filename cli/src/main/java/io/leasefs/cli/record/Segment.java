@@ -4,11 +4,21 @@ import com.google.common.primitives.Longs;
 import io.leasefs.cli.wire.SegmentRecord;
 import io.leasefs.cli.wire.SpoolPosition;
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /** The part of the input that belongs in one file. Only {@link Spool} changes it, under its lock. */
 final class Segment {
-    /** A boundary at which the file is to be flushed, and the last entry point at or before it. */
-    record FlushTarget(long offset, SpoolPosition entryPoint) {}
+    /**
+     * A boundary at which the file is to be flushed, and the last entry point at or before it.
+     *
+     * @param fallback the position at {@code offset}, if {@code entryPoint} is so far back that the spool may have to release it
+     */
+    record FlushTarget(
+            long offset, SpoolPosition entryPoint, @Nullable SpoolPosition fallback) {
+        FlushTarget(long offset, SpoolPosition entryPoint) {
+            this(offset, entryPoint, null);
+        }
+    }
 
     final ArrayDeque<FlushTarget> flushTargets = new ArrayDeque<>();
 
@@ -16,6 +26,10 @@ final class Segment {
     volatile SegmentRecord record;
 
     volatile long acknowledgedOffset;
+
+    /** The fallback of the last acknowledged flush target. It becomes the checkpoint if the spool needs the space before it. */
+    @Nullable
+    SpoolPosition fallbackCheckpoint;
 
     /**
      * The input below this offset is stored in an earlier file. The next file repeats some of it only if later frames

@@ -213,11 +213,12 @@ final class SegmentUploader {
         while (!spool.waitForInputAfter(segment, recoveredOffset, POLL_INTERVAL)) {
             opener.openFirstFile();
         }
+        recoveredOffset = Math.max(recoveredOffset, spool.pinCheckpoint(segment));
         SpoolPosition entryPoint = SegmentScanner.findEntryPoint(spool.getLog(), segment.record, recoveredOffset);
         spool.restartSegment(segment, recoveredOffset, entryPoint);
         if (!segment.isAcknowledged()) {
             System.err.printf(
-                    "leasefs: the last file was closed by lease recovery; the next one starts at a key frame and repeats %d bytes%n",
+                    "leasefs: the last file was closed by lease recovery; the next one repeats %d bytes%n",
                     recoveredOffset - entryPoint.getOffset());
         }
     }

@@ -296,6 +296,7 @@ final class Spool {
 
     synchronized void acknowledgeFlush(Segment segment, FlushTarget target) {
         segment.acknowledgedOffset = target.offset();
+        segment.fallbackCheckpoint = target.fallback();
         segment.flushTargets.removeIf(candidate -> candidate.offset() <= target.offset());
         if (target.entryPoint().getOffset() > segment.record.getCheckpoint().getOffset()) {
             segment.record = segment.record.toBuilder()
@@ -307,8 +308,34 @@ final class Spool {
         }
     }
 
+    /**
+     * Moves the first segment's checkpoint from its key frame to its fallback if the spool or its disk is nearly full, and then
+     * returns that segment. The free eighth takes the input while a restart uploads the frames since the key frame again.
+     */
+    synchronized @Nullable Segment releaseKeyFrameIfFull() {
+        Segment segment = segments.peekFirst();
+        SpoolPosition fallback = segment == null ? null : segment.fallbackCheckpoint;
+        if (segment == null
+                || fallback == null
+                || (log.getStoredBytes() + SpoolLog.MAX_APPEND_BYTES <= capacityBytes - capacityBytes / 8
+                        && directory.getUsableBytes() >= MIN_USABLE_DISK_BYTES)) {
+            return null;
+        }
+        segment.fallbackCheckpoint = null;
+        changeRecord(segment, record -> record.setCheckpoint(fallback));
+        trySaveIndex();
+        return segment;
+    }
+
+    /** Returns the offset of the checkpoint, whose input stays in the spool until the next acknowledgement. */
+    synchronized long pinCheckpoint(Segment segment) {
+        segment.fallbackCheckpoint = null;
+        return segment.record.getCheckpoint().getOffset();
+    }
+
     synchronized void moveStart(Segment segment, SpoolPosition entryPoint) {
         segment.acknowledgedOffset = entryPoint.getOffset();
+        segment.fallbackCheckpoint = null;
         changeRecord(segment, record -> record.setStart(entryPoint).setCheckpoint(entryPoint));
     }
 

@@ -107,6 +107,8 @@ final class SpoolingRecorder {
     private boolean waitForSpace() throws IOException, InterruptedException {
         while (!splitter.isStopped() && !splitter.mayReadInput()) {
             if (splitter.exceedsSpool()) {
+                // A restart on the same pipe needs the header and the partial fragment.
+                splitter.suspendInput();
                 throw new IOException(
                         "it has no boundary within the --spool-size of " + Units.formatSize(spool.getCapacityBytes()));
             }

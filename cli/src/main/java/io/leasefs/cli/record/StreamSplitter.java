@@ -95,7 +95,7 @@ final class StreamSplitter {
 
     private void addFlushTarget(LiveStream live, long offset) {
         live.lastTargetOffset = offset;
-        spool.addFlushTarget(live.segment, new FlushTarget(offset, selectCheckpoint(live, offset)));
+        spool.addFlushTarget(live.segment, createFlushTarget(live, offset));
     }
 
     /** Stores the remaining bytes of {@code bytes}. If that fails, they are not consumed, and a retry continues. */
@@ -120,6 +120,7 @@ final class StreamSplitter {
     synchronized void runTimers() throws IOException {
         long nowMillis = monotonicMillis.getAsLong();
         scanNewBytes(nowMillis, false);
+        releaseKeyFrameIfFull();
         LiveStream live = stream;
         if (stopDeadlineMillis != Long.MAX_VALUE
                 && !isStopped
@@ -131,8 +132,12 @@ final class StreamSplitter {
         } else if (live != null
                 && !live.segment.record.getIsRemainder()
                 && (schedule.isFlushDue(nowMillis) || spool.isFullWithoutBacklog())) {
-            long offset = schedule.mayFlushAtBoundary(
-                            live.scanner.getFormat(), live.scanner.hasMultiFragmentGroup(), nowMillis)
+            // A full spool cannot wait for a key frame.
+            boolean isBlocked = live.entryBoundary <= Math.max(live.lastTargetOffset, live.segment.recoveredOffset)
+                    && spool.isFullWithoutBacklog();
+            long offset = isBlocked
+                            || schedule.mayFlushAtBoundary(
+                                    live.scanner.getFormat(), live.scanner.hasMultiFragmentGroup(), nowMillis)
                     ? live.scanner.getBoundary()
                     : live.entryBoundary;
             if (offset > live.lastTargetOffset) {
@@ -153,41 +158,44 @@ final class StreamSplitter {
     }
 
     /**
-     * Only a boundary in new input makes a remainder uploadable, so one that fills the spool gets input beyond the capacity, until
-     * {@link #exceedsSpool} applies.
+     * If the spool is full and has nothing for the cluster, only the next boundary can make room. The input up to that boundary
+     * is then read beyond the capacity, until {@link #exceedsSpool} applies.
      */
     synchronized boolean mayReadInput() {
+        releaseKeyFrameIfFull();
         if (spool.hasSpace()) {
             return true;
         }
         LiveStream live = stream;
-        if (live == null || !spool.isFullWithoutBacklog()) {
-            return false;
+        if (live == null || (live.segment.record.getIsRemainder() && !hasNewInput())) {
+            return spool.isFullWithoutBacklog();
         }
-        return (live.segment.record.getIsRemainder() && !hasNewInput())
-                || (live.scanner.getBoundary() <= live.segment.record.getPreviousEndOffset() && !hasLongTail(live));
+        return !exceedsSpool() && isFullWithoutBoundary(live);
     }
 
-    /** Forces a boundary if the spool is full without one, and returns whether no upload can make room even then. */
+    /** Forces a boundary if the spool is full without one, and returns whether the input after the last one exceeds the capacity. */
     synchronized boolean exceedsSpool() {
         LiveStream live = stream;
-        if (live != null && !live.segment.record.getIsRemainder() && isFullWithoutBoundary()) {
+        if (live == null
+                || live.check != null
+                || live.segment.record.getIsRemainder()
+                || !isFullWithoutBoundary(live)) {
+            return false;
+        }
+        if (getTailBytes(live) > spool.getCapacityBytes() * 3 / 8) {
             live.scanner.forceBoundary();
             handleScanResults(live);
         }
-        return isFullWithoutBoundary();
+        return getTailBytes(live) > spool.getCapacityBytes() && isFullWithoutBoundary(live);
     }
 
-    private boolean isFullWithoutBoundary() {
-        return stream != null
-                && stream.check == null
-                && stream.lastTargetOffset >= stream.scanner.getBoundary()
-                && spool.isFullWithoutBacklog()
-                && hasLongTail(stream);
+    private boolean isFullWithoutBoundary(LiveStream live) {
+        return live.scanner.getBoundary() <= Math.max(live.lastTargetOffset, live.segment.recoveredOffset)
+                && spool.isFullWithoutBacklog();
     }
 
-    private boolean hasLongTail(LiveStream live) {
-        return spool.getLog().getEndOffset() - live.scanner.getBoundary() > spool.getCapacityBytes() * 3 / 8;
+    private long getTailBytes(LiveStream live) {
+        return spool.getLog().getEndOffset() - live.scanner.getBoundary();
     }
 
     /** Returns whether this process's input has reached a point from which its files can be played. */
@@ -417,16 +425,33 @@ final class StreamSplitter {
                 .setIsRemainder(isStopped);
     }
 
-    /**
-     * The spool keeps the input from the checkpoint on, so the checkpoint must also advance in a stream without key
-     * frames.
-     */
-    private SpoolPosition selectCheckpoint(LiveStream live, long flushOffset) {
-        if (isHeaderless(live) || flushOffset - live.lastEntryPoint.getOffset() > spool.getCapacityBytes() / 4) {
-            live.lastEntryPoint = live.scanner.createPosition(flushOffset, live.lastEntryPoint);
-            live.entryBoundary = flushOffset;
+    private FlushTarget createFlushTarget(LiveStream live, long offset) {
+        if (isHeaderless(live)) {
+            live.lastEntryPoint = live.scanner.createPosition(offset, live.lastEntryPoint);
+            live.entryBoundary = offset;
         }
-        return live.lastEntryPoint;
+        boolean isKeyFrameDistant = offset - live.lastEntryPoint.getOffset() > spool.getCapacityBytes() / 4;
+        return new FlushTarget(
+                offset,
+                live.lastEntryPoint,
+                isKeyFrameDistant ? live.scanner.createPosition(offset, live.lastEntryPoint) : null);
+    }
+
+    /** The spool keeps the input from the checkpoint on, so the checkpoint must also advance in a stream without key frames. */
+    private void releaseKeyFrameIfFull() {
+        Segment segment = spool.releaseKeyFrameIfFull();
+        if (segment == null) {
+            return;
+        }
+        SpoolPosition checkpoint = segment.record.getCheckpoint();
+        LiveStream live = stream;
+        if (live != null && live.segment.equals(segment) && live.lastEntryPoint.getOffset() < checkpoint.getOffset()) {
+            live.lastEntryPoint = checkpoint;
+            live.entryBoundary = checkpoint.getOffset();
+        }
+        System.err.println(
+                "leasefs: the spool has no space for the input since the last key frame; after a restart or a"
+                        + " lost lease before the next one, the first frames of the next file do not play by themselves");
     }
 
     private void reportUnsplittableInput(LiveStream live) {

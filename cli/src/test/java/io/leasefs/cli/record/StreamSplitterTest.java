@@ -253,6 +253,7 @@ class StreamSplitterTest extends SimulatedRecorder {
     @Test
     void keepsHeaderOfStreamWithoutSecondKeyFrame() throws Exception {
         byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + " -g 1000 -b:v 600k" + UNALIGNED_MP4);
+        spoolBytes = clip.length;
         flushSettings = new FlushSchedule.Settings(FlushSchedule.DEFAULT_INTERVAL, true);
         restartRecorder();
         for (int step = 0; step < STEP_COUNT; step++) {
@@ -352,6 +353,24 @@ class StreamSplitterTest extends SimulatedRecorder {
     }
 
     @ParameterizedTest
+    @CsvSource({"655, true", "655, false", "400, true", "930, true", "1690, true"})
+    void discardsTornPacketOfVeryShortStreamWithTimestampPrefixes(int byteCount, boolean isOtherStreamNext)
+            throws Exception {
+        byte[] transportStream = Clips.encodeClip(1, H264_AND_AAC + " -mpegts_m2ts_mode 1" + MPEG_TS);
+        byte[] clip = Clips.encodeClip(1, H264_AND_AAC + MATROSKA);
+        splitter.addBytes(ByteBuffer.wrap(transportStream, 0, byteCount));
+        if (isOtherStreamNext) {
+            splitter.addBytes(ByteBuffer.wrap(clip));
+        }
+
+        assertThat(splitter.endInput(false)).isEqualTo(isOtherStreamNext ? 0 : byteCount);
+        uploadSpool();
+        assertThat(filesById.values())
+                .extracting(ByteString::size)
+                .isEqualTo(isOtherStreamNext ? List.of(clip.length) : List.of());
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {MPEG_TS, FRAGMENTED_MP4, MATROSKA})
     void continuesStreamAfterDrains(String format) throws Exception {
         byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + format);
@@ -408,9 +427,34 @@ class StreamSplitterTest extends SimulatedRecorder {
     }
 
     @Test
-    @ExpectedFailure("a restart begins between key frames if the last one is more than a quarter of the spool back")
     void losesNoFrameAfterCrashInGroupOfPicturesAboveQuarterOfSpool() throws Exception {
         checkCrashInLongGroupOfPictures(2);
+    }
+
+    /** The cluster is down from {@code outageStep} to the end, which needs the space of the acknowledged frames. */
+    @ParameterizedTest
+    @CsvSource({"200, -1", "200, 90", "200, 150", "160, -1"})
+    void releasesKeyFrameBeforeItFillsTheSpool(int outageStep, int crashStep) throws Exception {
+        byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + " -g " + STEP_COUNT + MPEG_TS);
+        spoolBytes = SpoolLog.MAX_APPEND_BYTES + clip.length * 2L / 3;
+        flushSettings = new FlushSchedule.Settings(Duration.ofMillis(40), true);
+        restartRecorder();
+        for (int step = 0; step < STEP_COUNT; step++) {
+            assertThat(splitter.mayReadInput()).as("space at step %d", step).isTrue();
+            addStep(clip, step);
+            if (step < outageStep) {
+                uploadSpool();
+            }
+            if (step == crashStep) {
+                restartRecorder();
+            }
+        }
+        finishRecording();
+
+        ByteString lastFile = Iterables.getLast(filesById.values());
+        assertThat(lastFile.endsWith(ByteString.copyFrom(clip).substring(clip.length * 3 / 4)))
+                .isTrue();
+        assertThat(lastFile.size() >= clip.length).isEqualTo(crashStep < 150);
     }
 
     @Test
@@ -437,6 +481,59 @@ class StreamSplitterTest extends SimulatedRecorder {
 
         assertThat(Iterables.getLast(filesById.values()).size()).isGreaterThan(clip.length / 4);
         assertThat(filesById).hasSize(2);
+    }
+
+    /** Each fragment has half of the capacity, and the stop leaves a remainder that exceeds it. */
+    @ParameterizedTest
+    @ValueSource(strings = {FRAGMENTED_MP4 + " -frag_duration 2000000", MATROSKA + " -cluster_time_limit 2000"})
+    void continuesFullRemainderWithLargeFragments(String format) throws Exception {
+        byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + " -b:v 1M -g " + STEP_COUNT + format);
+        spoolBytes = 4L * clip.length;
+        restartRecorder();
+        splitter.addBytes(ByteBuffer.wrap(clip, 0, clip.length * 3 / 5));
+        splitter.suspendInput();
+        uploadSpool();
+        spoolBytes = clip.length / 2;
+        restartRecorder();
+        addBytesWhileSpoolAllows(clip, clip.length * 3 / 5);
+        finishRecording();
+
+        assertThat(decodeFrames(Iterables.getLast(filesById.values()))).hasSize(STEP_COUNT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readsInputIfOneEarlierDataFileExceedsTheSpool(boolean isStopped) throws Exception {
+        byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + " -b:v 1M" + MPEG_TS);
+        spoolBytes = 1 << 30;
+        restartRecorder();
+        splitter.addBytes(ByteBuffer.wrap(clip, 0, clip.length * 3 / 5));
+        nowMillis += 1000;
+        splitter.runTimers();
+        if (isStopped) {
+            splitter.suspendInput();
+        }
+        uploadSpool();
+        spoolBytes = clip.length / 2;
+        restartRecorder();
+        addBytesWhileSpoolAllows(clip, clip.length * 3 / 5);
+        finishRecording();
+
+        assertThat(filesById).hasSize(2);
+        assertThat(Iterables.getLast(filesById.values()).size()).isGreaterThan(clip.length * 2 / 5);
+    }
+
+    /** Follows the reader's loop, with a clock that stands still. */
+    private void addBytesWhileSpoolAllows(byte[] clip, int startIndex) throws Exception {
+        for (int index = startIndex; index < clip.length; index += 4000) {
+            for (int attempt = 0; !splitter.mayReadInput(); attempt++) {
+                assertThat(splitter.exceedsSpool()).isFalse();
+                assertThat(attempt).as("waits at index %d", index).isLessThan(10);
+                splitter.runTimers();
+                uploadSpool();
+            }
+            splitter.addBytes(ByteBuffer.wrap(clip, index, Math.min(4000, clip.length - index)));
+        }
     }
 
     private void checkCrashInLongGroupOfPictures(int spoolToClipRatio) throws Exception {

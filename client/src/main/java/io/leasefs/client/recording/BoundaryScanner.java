@@ -88,7 +88,6 @@ public final class BoundaryScanner {
             ByteBuffer signatureEnd = part.slice(startIndex, endIndex - startIndex);
             if (start.offset() == 0 || !mayStreamStart()) {
                 parseBytes(signatureEnd);
-                confirmTransportStream(start);
             } else if (start.format() != ContainerFormat.MPEG_TS
                     && getFormat() == ContainerFormat.MPEG_TS
                     && parser instanceof TransportStreamParser transportStream) {
@@ -148,16 +147,6 @@ public final class BoundaryScanner {
             case MPEG_TS, UNSTRUCTURED -> new TransportStreamParser(results);
         };
         parser.parseBytes(start.signature());
-        confirmTransportStream(start);
-    }
-
-    /** Keeps a short stream from counting as binary data, after which no header starts a stream. */
-    private void confirmTransportStream(StreamStart start) {
-        if (results.hasListener()
-                && start.format() == ContainerFormat.MPEG_TS
-                && parser instanceof TransportStreamParser transportStream) {
-            transportStream.confirmStreamStart();
-        }
     }
 
     private void parseBytes(ByteBuffer unscanned) {
@@ -216,7 +205,7 @@ public final class BoundaryScanner {
 
     /**
      * For a writer that gets no further bytes until the boundary advances. In MPEG-TS, it takes a pause for the end of a
-     * frame, or else accepts a partial frame of another stream after a whole frame of video.
+     * frame, or else accepts a partial frame, if the bytes after the last boundary belong to more than one frame of video.
      */
     public void forceBoundary() {
         if (parser instanceof TransportStreamParser transportStream) {

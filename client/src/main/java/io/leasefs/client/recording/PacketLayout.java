@@ -26,6 +26,13 @@ enum PacketLayout {
     /** This many consecutive packets establish synchronization. */
     private static final int SYNC_PACKET_COUNT = 5;
 
+    /** This many suffice if the first one starts a table. */
+    private static final int TABLE_START_PACKET_COUNT = 3;
+
+    private static final int SDT_PID = 0x11;
+    private static final int SDT_TABLE_ID = 0x42;
+    private static final int SECTION_SYNTAX_FLAG = 0x80;
+
     final int prefixBytes;
     final int totalBytes;
 
@@ -65,6 +72,29 @@ enum PacketLayout {
             }
         }
         return Match.NO;
+    }
+
+    /**
+     * Returns whether {@code bytes} start with the program association or service description table and two more packet headers,
+     * which other data does not by chance.
+     */
+    boolean startsWithTable(ByteBuffer bytes) {
+        for (int count = 0; count < TABLE_START_PACKET_COUNT; count++) {
+            int index = prefixBytes + count * totalBytes;
+            if (index + HEADER_BYTES + 1 >= bytes.limit() || !new TransportPacket(bytes, index).isWellFormed()) {
+                return false;
+            }
+        }
+        var packet = new TransportPacket(bytes, prefixBytes);
+        if (!packet.isUnitStart()
+                || (packet.getPid() != PAT_PID && packet.getPid() != SDT_PID)
+                || packet.getPayloadBytes() < 3) {
+            return false;
+        }
+        ByteBuffer payload = packet.getPayload();
+        return payload.get(0) == 0
+                && payload.get(1) == (packet.getPid() == PAT_PID ? 0 : SDT_TABLE_ID)
+                && (payload.get(2) & SECTION_SYNTAX_FLAG) != 0;
     }
 
     private boolean continuesEarlierPacket(TransportPacket packet, int syncIndex) {

@@ -25,8 +25,6 @@ final class StreamStartFinder {
 
     private static final int SDT_START = 0x474011;
     private static final int PACKET_START_MASK = 0xFFFFFF;
-    private static final int SDT_TABLE_ID = 0x42;
-    private static final int SECTION_SYNTAX_FLAG = 0x80;
     private static final int TRANSPORT_SIGNATURE_BYTES = 2 * PACKET_BYTES + TransportPacket.HEADER_BYTES + 2;
 
     private final ByteBuffer signature = ByteBuffer.allocate(MAX_SIGNATURE_BYTES);
@@ -94,28 +92,12 @@ final class StreamStartFinder {
         }
     }
 
-    private static boolean startsTransportStream(ByteBuffer bytes) {
-        for (int index = 0; index < bytes.limit(); index += PACKET_BYTES) {
-            if (!new TransportPacket(bytes, index).isWellFormed()) {
-                return false;
-            }
-        }
-        var packet = new TransportPacket(bytes, 0);
-        if (packet.getPayloadBytes() < 3) {
-            return false;
-        }
-        ByteBuffer payload = packet.getPayload().slice();
-        return payload.get(0) == 0
-                && payload.get(1) == (packet.getPid() == TransportPacket.PAT_PID ? 0 : SDT_TABLE_ID)
-                && (payload.get(2) & SECTION_SYNTAX_FLAG) != 0;
-    }
-
     private boolean isSignatureComplete(ByteBuffer bytes, int lastFourBytes) {
         if (isExtended) {
             return bytes.limit() == MAX_SIGNATURE_BYTES;
         }
         if (format == ContainerFormat.MPEG_TS) {
-            return bytes.limit() == TRANSPORT_SIGNATURE_BYTES && startsTransportStream(bytes);
+            return bytes.limit() == TRANSPORT_SIGNATURE_BYTES && PacketLayout.PLAIN.startsWithTable(bytes);
         }
         if (format == ContainerFormat.FRAGMENTED_MP4) {
             return bytes.limit() == bytes.getInt(0) + Mp4Box.HEADER_BYTES

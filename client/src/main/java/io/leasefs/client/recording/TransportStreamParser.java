@@ -171,17 +171,6 @@ final class TransportStreamParser implements ContainerParser {
         }
     }
 
-    /** Declares that the stream starts with a table in packets of 188 bytes, which other data does not by chance. */
-    void confirmStreamStart() {
-        if (layout == null && offset == results.getLastStreamStartOffset()) {
-            layout = PacketLayout.PLAIN;
-            parsePackets(window.flip());
-            window.compact();
-        }
-        hasSignature = false;
-        isConfirmed = true;
-    }
-
     boolean isSynchronized() {
         return layout != null;
     }
@@ -217,6 +206,14 @@ final class TransportStreamParser implements ContainerParser {
     /** Consumes the bytes of {@code window} that cannot start packets, and returns whether it has synchronized. */
     private boolean findPackets() {
         hasSignature = false;
+        for (PacketLayout candidate : LAYOUTS) {
+            if (offset == results.getLastStreamStartOffset() && candidate.startsWithTable(window.slice())) {
+                layout = candidate;
+                // A short stream must not count as binary data, after which no header starts a stream.
+                isConfirmed |= results.hasListener();
+                return true;
+            }
+        }
         byte[] array = window.array();
         int limit = window.limit();
         for (int index = window.position(); index < limit; index++) {
