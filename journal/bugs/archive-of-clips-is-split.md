@@ -10,5 +10,6 @@
   do not play by themselves. `StreamSplitterTest#findsStreamAfterBinaryData` shows that.
 - **No fix is possible for that:** Binary bytes and then a clip are also the start of an archive, a disk image or a database dump. A stream
   needs its header repeated, its offsets rewritten and a torn fragment discarded, and each of those corrupts the others. Accepting every header was
-  the attempt that lost the bytes above. A list of archive signatures would still corrupt each format that it lacks.
+  the attempt that lost the bytes above. A list of archive signatures would still corrupt each format that it lacks. `record` reports such a header when it
+  arrives (`EncodedClipTest#warnsAboutStreamAfterBinaryData`).
 - **Test:** `StreamSplitterTest#storesArchiveOfClipsUnchanged`.

@@ -15,5 +15,6 @@
   skips both a sequence number and decoding time now counts as a gap. Either alone occurs in intact streams.
 - **Still open:** The same loss of whole Matroska clusters or blocks, after which the frames up to the next key frame can lack their references.
   Matroska has no counter, and a camera with a variable frame rate gives the same jump of the timestamps. Taking it for a gap would discard intact
-  frames after an ordinary restart. MP4 without `tfdt` boxes is not checked either.
+  frames after an ordinary restart. MP4 without `tfdt` boxes is not checked either. `record` keeps those frames, and warns if Matroska's
+  timestamps skip a frame at a restart (`warnsAboutLossOfWholeCluster`).
 - **Test:** `ContinuationCheckTest`. `resumesAtKeyFrameAfterLossOfWholeCluster` is an expected failure.

@@ -1,7 +1,18 @@
-# With intra refresh, the frames just after a roll-over do not play
+# With open groups of pictures or intra refresh, the frames next to a roll-over played in no file
 
-- **Found by:** An independent, model-run test with stock clients: 105 of 500 frames over five roll-overs, if each file is played alone.
-- **Cause:** Such a stream has no complete picture after its first. A decoder that starts at a recovery point needs a whole refresh period.
-- **Open:** Every byte is stored. For each file to play alone, it would have to
-  repeat the previous refresh period. That was not attempted.
-- **Test:** `StreamSplitterTest#keepsEveryFrameOfIntraRefresh` is expected to fail.
+- **Found by:** An independent, model-run test with stock clients: 105 of 500 frames over five roll-overs with intra refresh, if each file is played alone.
+- **Cause:** A decoder that starts at a recovery point needs a whole refresh period. One that starts at an open group omits its leading frames, which
+  follow the key frame but refer to the previous group. The previous file ended before both.
+- **Fix:** `OverlapFinder` withholds such an entry point until those frames have passed, and the previous file extends over them. Leading frames are
+  recognized by their timestamps, and a refresh by H.264's recovery point message. In MP4, the previous file lists only those frames if they are
+  in the key frame's fragment. A restart uses the same entry points. No boundary is delayed, and the gateway's scanner is unchanged.
+- **Result:** Five encodings in five container layouts, on real processes with kills and stops: each frame played in one file, and closed groups repeated none.
+- **Cost:** The key frame is in both files, and in MPEG-TS and Matroska so is the audio of the overlap. Joined files repeat those packets. In MP4 an overlap
+  that leaves the key frame's fragment ends with a whole fragment. With intra refresh, a roll-over or a stop waits one refresh period longer, and several with B-frames.
+- **Still open:** A boundary after the key frame can come before the frame that shows the dependency. The earlier key frames then predict it, so only a stream's
+  first one is wrong: with intra refresh in MP4, whose entry point precedes the sample, and with an open group whose key frame ends a fragment or an unsized
+  cluster's block. `record` says so at that moment. Predicting a dependency for every stream would repeat frames of closed groups after each start.
+  Intra refresh of other codecs is not recognized. ffmpeg also logs one missing reference at the start of an
+  open group of H.264, which only a new encoding could avoid.
+- **Test:** `OverlappingFilesTest`, `StreamSplitterTest#keepsEveryFrameOfIntraRefresh`, and in `EncodedClipTest` `keepsFramesOfOpenGroupsOfPictures` and
+  `closedGroupsOfPicturesDoNotOverlap`. `overlapsAtFirstIntraRefreshOfMp4` and `StreamSplitterTest#keepsEveryFrameOfOpenGroupsOfPictures` are expected failures.

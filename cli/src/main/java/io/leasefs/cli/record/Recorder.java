@@ -80,12 +80,19 @@ final class Recorder {
         boolean hasProducerFailed = hasInputEnded && !isRegularFile && writer.isTruncated();
         if (hasProducerFailed) {
             feed.markInterrupted();
+        } else if (hasInputEnded && !isRegularFile && writer.mayEndInsideFrame()) {
+            reportUnconfirmedEnd();
         }
         closeOutput(output, hasInputEnded && !hasProducerFailed ? writer::closeAtEnd : () -> closeAtBoundary(writer));
         if (hasProducerFailed) {
             throw new IOException("stdin ended inside a packet, fragment or cluster, so the file ends at the last"
                     + " container boundary; 'leasefs put' stores every byte");
         }
+    }
+
+    static void reportUnconfirmedEnd() {
+        System.err.println("leasefs: stdin ended between two packets of MPEG-TS without a sign of a frame's end;"
+                + " every byte is stored, but the last frame may be partial");
     }
 
     /** Ends the recording before the end of input. Any thread may call it. */

@@ -10,9 +10,11 @@ import io.leasefs.client.recording.SplitListener;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** A {@link BoundaryScanner} that starts at a segment's checkpoint, and reports offsets of the spool. */
 final class SegmentScanner implements SplitListener {
@@ -29,6 +31,9 @@ final class SegmentScanner implements SplitListener {
     private final List<EntryPoint> entryPoints = new ArrayList<>();
     private final Map<Long, ByteString> replacementsByOffset = new LinkedHashMap<>();
     private final Map<Long, ByteString> splitReplacementsByOffset = new LinkedHashMap<>();
+    private final Set<Warning> warnings = EnumSet.noneOf(Warning.class);
+    private final FrameGapDetector gapDetector = new FrameGapDetector();
+    private final long startOffset;
     private long offset;
     private long verificationStartOffset = Long.MAX_VALUE;
     private int verifiedIdBytes;
@@ -39,10 +44,12 @@ final class SegmentScanner implements SplitListener {
     SegmentScanner(SegmentRecord segment) {
         streamStartOffset = segment.getStreamStartOffset();
         offset = segment.getCheckpoint().getOffset();
+        startOffset = offset;
         if (offset > streamStartOffset) {
             scanner.scanBytes(segment.getCheckpoint().getHeader().asReadOnlyByteBuffer());
             scanner.resumeAtBoundary(offset - streamStartOffset);
             entryPoints.clear();
+            warnings.clear();
         }
         if (segment.getFollowsGap()) {
             scanner.skipToNextBoundary();
@@ -55,7 +62,7 @@ final class SegmentScanner implements SplitListener {
         SpoolPosition position = segment.getCheckpoint();
         while (scanner.getBoundary() <= maxOffset && scanner.scanStoredBytes(log)) {
             for (EntryPoint entryPoint : scanner.drainEntryPoints()) {
-                if (entryPoint.offset() <= maxOffset) {
+                if (entryPoint.getFlushOffset() <= maxOffset) {
                     position = convertToPosition(entryPoint);
                 }
             }
@@ -71,10 +78,10 @@ final class SegmentScanner implements SplitListener {
                 && lastEntryPoint.getHeader().isEmpty();
     }
 
-    /** Returns the position of a file that starts at the boundary {@code startOffset}, which is no entry point. */
-    SpoolPosition createPosition(long startOffset, SpoolPosition lastEntryPoint) {
+    /** Returns the position of a file that starts at the boundary {@code boundary}, which is no entry point. */
+    SpoolPosition createPosition(long boundary, SpoolPosition lastEntryPoint) {
         return SpoolPosition.newBuilder()
-                .setOffset(startOffset)
+                .setOffset(boundary)
                 .setHeader(scanner.createHeader(lastEntryPoint.getHeader()))
                 .build();
     }
@@ -82,6 +89,13 @@ final class SegmentScanner implements SplitListener {
     /** Starts to check whether the unscanned bytes have elements at the offsets that the scanned sizes predict. */
     void startVerification() {
         verificationStartOffset = offset;
+    }
+
+    /** Warns if the timestamps skip frames after the scanned bytes. Matroska has no other sign of a lost cluster. */
+    void checkNextFrameTime() {
+        if (getFormat() == ContainerFormat.MATROSKA) {
+            gapDetector.startCheck();
+        }
     }
 
     boolean isConfirmed() {
@@ -120,6 +134,12 @@ final class SegmentScanner implements SplitListener {
     List<EntryPoint> drainEntryPoints() {
         List<EntryPoint> result = List.copyOf(entryPoints);
         entryPoints.clear();
+        return result;
+    }
+
+    Set<Warning> drainWarnings() {
+        Set<Warning> result = Set.copyOf(warnings);
+        warnings.clear();
         return result;
     }
 
@@ -172,6 +192,10 @@ final class SegmentScanner implements SplitListener {
         return scanner.getFormat();
     }
 
+    boolean mayEndInsideFrame() {
+        return scanner.mayEndInsideFrame();
+    }
+
     boolean isTruncated() {
         return scanner.isTruncated();
     }
@@ -192,6 +216,26 @@ final class SegmentScanner implements SplitListener {
         entryPoints.add(entryPoint.shiftOffsets(streamStartOffset));
         previousGroupElementCount = groupElementCount;
         groupElementCount = 0;
+    }
+
+    @Override
+    public boolean allowsOverlap() {
+        return true;
+    }
+
+    @Override
+    public void addVideoFrame(long presentationTime) {
+        if (gapDetector.addFrame(presentationTime)) {
+            warnings.add(Warning.SKIPPED_FRAMES);
+        }
+    }
+
+    @Override
+    public void addWarning(Warning warning, long streamOffset) {
+        // The scan that found the checkpoint had the frames before it.
+        if (streamStartOffset + streamOffset > startOffset) {
+            warnings.add(warning);
+        }
     }
 
     @Override

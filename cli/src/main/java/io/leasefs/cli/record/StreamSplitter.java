@@ -7,9 +7,12 @@ import io.leasefs.cli.wire.SegmentRecord;
 import io.leasefs.cli.wire.SpoolPosition;
 import io.leasefs.client.recording.ContainerFormat;
 import io.leasefs.client.recording.EntryPoint;
+import io.leasefs.client.recording.SplitListener.Warning;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.InstantSource;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +24,7 @@ final class StreamSplitter {
         Segment segment;
         SpoolPosition lastEntryPoint;
 
-        /** The first boundary at or after {@code lastEntryPoint}. */
+        /** The {@linkplain EntryPoint#getFlushOffset flush offset} of {@code lastEntryPoint}. */
         long entryBoundary;
 
         long lastTargetOffset;
@@ -50,6 +53,7 @@ final class StreamSplitter {
     private final long restoredEndOffset;
     private @Nullable LiveStream stream;
     private @Nullable Segment lastReportedSegment;
+    private final Map<Warning, Segment> reportedSegmentsByWarning = new EnumMap<>(Warning.class);
     private long stopDeadlineMillis = Long.MAX_VALUE;
     private boolean isStopped;
     private volatile boolean hasNewKeyFrame;
@@ -219,6 +223,9 @@ final class StreamSplitter {
             long endOffset = getStreamEndOffset(stream, isComplete && hasNewInput());
             boolean isReported = hasNewInput() && !stream.segment.record.getIsRemainder();
             discardedBytes = isReported ? stream.scanner.getOffset() - endOffset : 0;
+            if (isReported && !isComplete && discardedBytes == 0 && stream.scanner.mayEndInsideFrame()) {
+                Recorder.reportUnconfirmedEnd();
+            }
             spool.endLiveSegment(stream.segment, endOffset);
             stream = null;
         }
@@ -340,6 +347,7 @@ final class StreamSplitter {
 
     private void continueStream(LiveStream live) {
         live.isRestored = false;
+        live.scanner.checkNextFrameTime();
         live.check = null;
         if (live.segment.record.hasRestartOffset()) {
             spool.changeRecord(live.segment, SegmentRecord.Builder::clearRestartOffset);
@@ -352,13 +360,22 @@ final class StreamSplitter {
     private void handleScanResults(LiveStream live) {
         live.scanner.applyReplacements(spool.getLog(), Long.MAX_VALUE);
         live.scanner.applySplitReplacements(spool.getLog(), live.segment.record);
+        for (Warning warning : live.scanner.drainWarnings()) {
+            if (!live.segment.equals(reportedSegmentsByWarning.put(warning, live.segment))) {
+                System.err.println("leasefs: " + describeWarning(warning));
+            }
+        }
         for (EntryPoint entryPoint : live.scanner.drainEntryPoints()) {
+            if (entryPoint.offset() < live.lastEntryPoint.getOffset() && !entryPoint.isStreamStart()) {
+                // The spool has released this key frame during its overlap.
+                continue;
+            }
             live.lastEntryPoint = SegmentScanner.convertToPosition(entryPoint);
             live.entryBoundary = entryPoint.getFlushOffset();
             schedule.recordEntryPoint(entryPoint.getFlushOffset(), monotonicMillis.getAsLong());
             SegmentRecord record = live.segment.record;
             if (entryPoint.offset() > record.getStart().getOffset()
-                    && entryPoint.offset() <= record.getPreviousEndOffset()
+                    && entryPoint.getFlushOffset() <= record.getPreviousEndOffset()
                     && !entryPoint.isStreamStart()) {
                 spool.moveStart(live.segment, live.lastEntryPoint);
             }
@@ -371,6 +388,20 @@ final class StreamSplitter {
                 startSegment(live, entryPoint);
             }
         }
+    }
+
+    private static String describeWarning(Warning warning) {
+        return switch (warning) {
+            case DEPENDENT_KEY_FRAME ->
+                "the video has an open group of pictures or intra refresh; if a file starts at its last key frame, the"
+                        + " frames next to that need both files";
+            case SKIPPED_FRAMES ->
+                "the video skips time at the restart; if the spool has lost input, the frames up to the next key frame can"
+                        + " decode wrongly";
+            case EMBEDDED_STREAM ->
+                "the input has MP4 or Matroska after binary data; it is stored unchanged and rolls over at any byte, so its"
+                        + " files do not play by themselves";
+        };
     }
 
     /** Ends the last file at {@code endOffset}, and keeps a remainder from which the next recorder can continue. */

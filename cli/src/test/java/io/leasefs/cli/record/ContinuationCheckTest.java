@@ -259,13 +259,34 @@ class ContinuationCheckTest extends SimulatedRecorder {
     @ExpectedFailure("a loss of whole blocks at the end of the spool is not noticed")
     void resumesAtKeyFrameAfterLossOfWholeCluster() throws Exception {
         byte[] clip = getClip(MATROSKA + " -cluster_time_limit 200");
-        int[] clusterOffsets = IntStream.range(0, clip.length - Integer.BYTES)
-                .filter(offset -> ByteBuffer.wrap(clip).getInt(offset) == CLUSTER_ID)
-                .filter(offset -> offset > clip.length * 55 / STEP_COUNT)
-                .toArray();
+        int[] clusterOffsets = findClustersInThirdSecond(clip);
         recordAcrossTruncation(clip, clusterOffsets[0], clusterOffsets[1]);
 
         assertFramesAroundGap(clip, 50, 75);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void warnsAboutLossOfWholeCluster(int lostClusterCount) throws Exception {
+        byte[] clip = getClip(MATROSKA + " -cluster_time_limit 200");
+        int[] clusterOffsets = findClustersInThirdSecond(clip);
+        splitter.addBytes(ByteBuffer.wrap(clip, 0, clusterOffsets[0]));
+        var scanner = new SegmentScanner(spool.listSegments().getFirst().record);
+        while (scanner.getOffset() < clusterOffsets[0]) {
+            scanner.scanStoredBytes(spool.getLog());
+        }
+        scanner.checkNextFrameTime();
+        splitter.addBytes(ByteBuffer.wrap(clip, clusterOffsets[lostClusterCount], 60_000));
+        scanner.scanStoredBytes(spool.getLog());
+
+        assertThat(scanner.drainWarnings()).hasSize(lostClusterCount);
+    }
+
+    private static int[] findClustersInThirdSecond(byte[] clip) {
+        return IntStream.range(0, clip.length - Integer.BYTES)
+                .filter(offset -> ByteBuffer.wrap(clip).getInt(offset) == CLUSTER_ID)
+                .filter(offset -> offset > clip.length * 55 / STEP_COUNT)
+                .toArray();
     }
 
     /** Records {@code clip} as if a power loss at {@code crashOffset} had undone all writes after {@code keptOffset}. */

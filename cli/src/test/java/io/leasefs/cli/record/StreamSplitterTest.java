@@ -588,7 +588,8 @@ class StreamSplitterTest extends SimulatedRecorder {
     }
 
     @Test
-    @ExpectedFailure("with open groups of pictures, no file plays the frames just before a roll-over by itself")
+    @ExpectedFailure(
+            "ffmpeg logs a missing reference at the start of an open group of H.264, although each frame plays")
     void keepsEveryFrameOfOpenGroupsOfPictures() throws Exception {
         byte[] clip = Clips.encodeClip(
                 CLIP_SECONDS, " -an -c:v libx264 -x264-params keyint=24:open-gop=1:bframes=3:b-adapt=0" + MPEG_TS);
@@ -601,7 +602,6 @@ class StreamSplitterTest extends SimulatedRecorder {
     }
 
     @Test
-    @ExpectedFailure("with intra refresh, no file plays the frames just after a roll-over by itself")
     void keepsEveryFrameOfIntraRefresh() throws Exception {
         byte[] clip = Clips.encodeClip(
                 CLIP_SECONDS, " -an -c:v libx264 -x264-params keyint=25:intra-refresh=1:bframes=0" + MPEG_TS);

@@ -94,6 +94,9 @@ public final class BoundaryScanner {
                 parseBytes(signatureEnd);
                 startStreamUnlessPayload(transportStream, start);
             } else if (isEmbedded(start)) {
+                if (start.format() != ContainerFormat.MPEG_TS && !(parser instanceof ElementParser)) {
+                    results.addWarning(SplitListener.Warning.EMBEDDED_STREAM, start.offset());
+                }
                 parseBytes(signatureEnd);
             } else {
                 startStream(start, isTruncated() ? getBoundary() : offset);
@@ -183,6 +186,7 @@ public final class BoundaryScanner {
         offset = boundary;
         results.addBoundary(boundary);
         parser.resumeAtBoundary(boundary);
+        results.dropKeyFrames();
     }
 
     /** Declares that bytes are missing before the next ones, which may therefore start inside a packet or element. */
@@ -240,6 +244,11 @@ public final class BoundaryScanner {
     /** Returns whether the scanned bytes end inside a packet or fragment, where no complete stream can end. */
     public boolean isTruncated() {
         return parser != null && parser.isTruncated();
+    }
+
+    /** Returns whether the scanned bytes are MPEG-TS whose last frames lack a sign of their end. A complete stream can lack it too. */
+    public boolean mayEndInsideFrame() {
+        return parser instanceof TransportStreamParser transportStream && transportStream.mayEndInsideFrame();
     }
 
     /** Returns null if {@code prefix} is a proper prefix of a signature. */

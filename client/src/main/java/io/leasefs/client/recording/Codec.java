@@ -1,5 +1,7 @@
 package io.leasefs.client.recording;
 
+import java.nio.ByteBuffer;
+
 /** The codec of an elementary stream in MPEG-TS, as far as its frame starts and key frames depend on it. */
 enum Codec {
     H264(true),
@@ -87,6 +89,24 @@ enum Codec {
             case H264 -> type == 5;
             case HEVC -> type >= 16 && type <= 21;
             case MPEG2_VIDEO, MPEG4_VIDEO -> code == 0xB3;
+            default -> false;
+        };
+    }
+
+    /**
+     * Returns whether a unit proves that no later frame refers to one before this key frame.
+     *
+     * @param unit starts with the byte after the start code
+     */
+    boolean marksClosedGroup(ByteBuffer unit) {
+        int code = Byte.toUnsignedInt(unit.get(0));
+        int type = getUnitType(code);
+        return switch (this) {
+            case H264 -> type == 5;
+            case HEVC -> type >= 16 && type <= 20;
+            // The closed_gop flag follows the time code of the group's header.
+            case MPEG2_VIDEO -> code == 0xB8 && unit.limit() > 4 && (unit.get(4) & 0x40) != 0;
+            case MPEG4_VIDEO -> code == 0xB3 && unit.limit() > 3 && (unit.get(3) & 0x20) != 0;
             default -> false;
         };
     }

@@ -58,6 +58,7 @@ final class ElementaryStream {
     private boolean isLastPacketStuffed;
     private boolean hasStuffingInsideUnits;
     private boolean isSection;
+    private boolean hasUnitStart;
     private boolean isRandomAccessPoint;
 
     Event addPacket(TransportPacket packet, long offset) {
@@ -108,6 +109,10 @@ final class ElementaryStream {
         return !hasSplitFrames && (unitBytes == declaredUnitBytes || (isLastPacketStuffed && !hasStuffingInsideUnits));
     }
 
+    boolean hasUnitEndHint() {
+        return unitBytes == declaredUnitBytes || isLastPacketStuffed;
+    }
+
     void endFrame() {
         unitPrefix = null;
         lastFingerprint = 0;
@@ -134,6 +139,10 @@ final class ElementaryStream {
         return isSection;
     }
 
+    boolean hasUnitStart() {
+        return hasUnitStart;
+    }
+
     boolean isRandomAccessPoint() {
         return isRandomAccessPoint;
     }
@@ -148,6 +157,7 @@ final class ElementaryStream {
 
     private void startUnit(TransportPacket packet, long offset) {
         unitPrefix = null;
+        hasUnitStart = true;
         unitOffset = offset;
         unitBytes = 0;
         declaredUnitBytes = UNDECLARED_LENGTH;

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param isStreamStart whether another stream begins here with its own header, and so cannot share a file with the
  *     bytes before it. {@code header} is then empty.
  * @param previousEndOffset the boundary at which the previous file ends. It is below {@code offset} if the previous stream
- *     was cut inside a fragment or cluster, and above it if the key frame lies inside an MP4 fragment.
+ *     was cut inside a fragment or cluster, and above it if the key frame lies inside an MP4 fragment,
+ *     or if frames after it play only in the previous file.
  * @param previousEndReplacement removes the frames of the next file from the previous one, and is valid only with a split
  */
 public record EntryPoint(
@@ -38,7 +39,7 @@ public record EntryPoint(
                         : new Replacement(previousEndReplacement.offset + distance, previousEndReplacement.bytes));
     }
 
-    /** Returns the first boundary at or after {@code offset}. */
+    /** Returns the first boundary at which a file can end if the next one starts here. */
     public long getFlushOffset() {
         return Math.max(offset, previousEndOffset);
     }

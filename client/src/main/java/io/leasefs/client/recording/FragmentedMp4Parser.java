@@ -2,10 +2,12 @@ package io.leasefs.client.recording;
 
 import com.google.protobuf.ByteString;
 import io.leasefs.client.recording.EntryPoint.Replacement;
+import io.leasefs.client.recording.Mp4Fragment.Sample;
 import io.leasefs.client.recording.Mp4Fragment.TimeRange;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -54,10 +56,20 @@ final class FragmentedMp4Parser extends ElementParser {
 
     private long movieEndOffset;
 
-    /** Of the last box, if that is a {@code moof} box with a key frame inside its fragment. */
+    /** Of the last box, if that is a {@code moof} box with a key frame inside its fragment, or with leading frames. */
     private @Nullable Mp4FragmentSplit split;
 
     private long splitBodyOffset;
+
+    /** The sum of the durations of the video samples so far. */
+    private long videoEndTime;
+
+    /** The offset of the last fragment's key frame from the end of its {@code moof} box, or -1. */
+    private long keySampleOffset = -1;
+
+    /** A key frame's entry point precedes its sample, so the earlier key frames predict this count. */
+    private int recoveryFrameCount;
+
     private long lastSequenceNumber;
     private final Map<Integer, Long> endTimesByTrackId = new HashMap<>();
 
@@ -111,7 +123,10 @@ final class FragmentedMp4Parser extends ElementParser {
             results.addMediaElement(boxOffset, Integer.BYTES);
         }
         long bodyBytes = boxBytes - box.getHeaderBytes();
-        readBody(bodyBytes, PARSED_TYPES.contains(boxType) && bodyBytes <= results.getMaxHeaderBytes() ? bodyBytes : 0);
+        long collectedByteCount = isMediaData && keySampleOffset >= 0
+                ? Math.min(bodyBytes, keySampleOffset + RecoveryPoints.SAMPLE_PREFIX_BYTES)
+                : PARSED_TYPES.contains(boxType) ? bodyBytes : 0;
+        readBody(bodyBytes, collectedByteCount <= results.getMaxHeaderBytes() ? collectedByteCount : 0);
     }
 
     @Override
@@ -123,9 +138,16 @@ final class FragmentedMp4Parser extends ElementParser {
             case "moov" -> parseMovie(new Mp4Box(ByteBuffer.wrap(element.toByteArray())));
             case "moof" -> parseFragment(new Mp4Box(ByteBuffer.wrap(element.toByteArray())));
             case "mdat" -> {
-                if (lastSplit != null && getOffset() >= dataEndOffset) {
+                int frameCount = parseRecoveryFrameCount(element);
+                if (frameCount > recoveryFrameCount) {
+                    recoveryFrameCount = frameCount;
+                    if (lastSplit == null) {
+                        results.addWarning(SplitListener.Warning.DEPENDENT_KEY_FRAME, results.getBoundary());
+                    }
+                } else if (lastSplit != null && getOffset() >= dataEndOffset) {
                     addInnerKeyFrame(lastSplit);
                 }
+                keySampleOffset = -1;
                 if (isMediaDataExpected || !hasFragment) {
                     endFragmentIfComplete();
                 }
@@ -165,6 +187,7 @@ final class FragmentedMp4Parser extends ElementParser {
         fileType = results.hasListener() ? fileTypeBox : ByteString.EMPTY;
         hasFragment = false;
         endTimesByTrackId.clear();
+        recoveryFrameCount = 0;
         isMediaDataExpected = false;
         dataEndOffset = 0;
     }
@@ -184,6 +207,7 @@ final class FragmentedMp4Parser extends ElementParser {
     private void parseFragment(Mp4Box box) {
         boolean isFirstOfFragment = !isMediaDataExpected;
         hasFragment = true;
+        keySampleOffset = -1;
         isMediaDataExpected = true;
         incompleteFragmentCount = isFirstOfFragment ? 0 : incompleteFragmentCount + 1;
         if (incompleteFragmentCount >= MAX_INTERLEAVED_FRAGMENT_COUNT) {
@@ -209,18 +233,7 @@ final class FragmentedMp4Parser extends ElementParser {
         if (fragment.isRewritten()) {
             results.replaceBytes(boxOffset + box.getHeaderBytes(), ByteString.copyFrom(box.getBody()));
         }
-        // The first fragment follows the stream's own header, and not a boundary.
-        if (isFirstOfFragment
-                && fragment.startsWithKeyFrame()
-                && !movie.emptyMovie().isEmpty()
-                && results.getBoundary() > movieEndOffset) {
-            results.addKeyFrame(results.getBoundary(), createHeader(ByteString.EMPTY));
-        }
-        if (isFirstOfFragment
-                && !fragment.startsWithKeyFrame()
-                && !movie.emptyMovie().isEmpty()) {
-            prepareSplit(box, fragment);
-        }
+        findEntryPoint(box, fragment, isFirstOfFragment && !movie.emptyMovie().isEmpty());
         if (fragment.hasSamples()) {
             dataEndOffset = Math.max(dataEndOffset, boxOffset + fragment.getDataEnd());
             if (fragment.getDataEnd() <= 0) {
@@ -246,13 +259,57 @@ final class FragmentedMp4Parser extends ElementParser {
         lastSequenceNumber = fragment.getSequenceNumber();
     }
 
-    private void prepareSplit(Mp4Box box, Mp4Fragment fragment) {
+    private void findEntryPoint(Mp4Box box, Mp4Fragment fragment, boolean mayStartFile) {
+        long startOffset = results.getBoundary();
+        // The first fragment follows the stream's own header, and not a boundary.
+        boolean isKeyFragment = mayStartFile && fragment.startsWithKeyFrame() && startOffset > movieEndOffset;
+        splitBodyOffset = boxOffset + box.getHeaderBytes();
         try {
-            split = Mp4FragmentSplit.splitFragment(box, fragment);
-            splitBodyOffset = boxOffset + box.getHeaderBytes();
-        } catch (BufferUnderflowException error) {
-            // A fragment with a damaged decode time has no entry point.
+            if (mayStartFile && !fragment.startsWithKeyFrame()) {
+                split = Mp4FragmentSplit.splitFragment(box, fragment, results.allowsOverlap());
+            } else if (isKeyFragment && results.allowsOverlap() && recoveryFrameCount == 0) {
+                split = Mp4FragmentSplit.splitAfterLeadingFrames(box, fragment);
+            }
+        } catch (BufferUnderflowException | IndexOutOfBoundsException error) {
+            // A damaged fragment is not divided.
         }
+        boolean isEntryPoint = isKeyFragment && split == null;
+        List<Sample> samples = fragment.getVideoSamples();
+        long videoStartTime = videoEndTime;
+        for (int index = 0; index < samples.size(); index++) {
+            Sample sample = samples.get(index);
+            results.addVideoFrame(
+                    index == 0 && mayStartFile ? startOffset : boxOffset + sample.offset(),
+                    videoStartTime + sample.presentationTime());
+            if (index == 0 && isEntryPoint) {
+                results.expectOverlap(startOffset, recoveryFrameCount);
+            } else if (split != null
+                    && sample.equals(split.keyFrame())
+                    && (recoveryFrameCount > 0
+                            || samples.stream()
+                                    .skip(index)
+                                    .allMatch(later -> later.presentationTime() <= sample.presentationTime()))) {
+                // The overlap may end in a later fragment.
+                results.expectOverlap(getOffset(), recoveryFrameCount);
+            }
+            videoEndTime += sample.duration();
+        }
+        if (isEntryPoint) {
+            results.addKeyFrame(startOffset, createHeader(ByteString.EMPTY));
+        }
+        if (results.allowsOverlap() && !samples.isEmpty() && (split != null || fragment.startsWithKeyFrame())) {
+            keySampleOffset = (split == null ? samples.get(0) : split.keyFrame()).offset()
+                    - box.bytes().limit();
+        }
+    }
+
+    private int parseRecoveryFrameCount(ByteString mediaData) {
+        return keySampleOffset < 0 || keySampleOffset >= mediaData.size()
+                ? 0
+                : RecoveryPoints.parseSample(mediaData
+                        .substring((int) keySampleOffset)
+                        .asReadOnlyByteBuffer()
+                        .slice());
     }
 
     /** The next file starts with the {@code mdat} box that has just ended. */

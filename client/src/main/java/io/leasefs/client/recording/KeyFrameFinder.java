@@ -25,6 +25,7 @@ final class KeyFrameFinder {
             long offset,
             Codec codec,
             boolean isKeyFrame,
+            boolean hasTime,
             ByteString tablePackets,
             int pid,
             int continuityCounter,
@@ -37,6 +38,9 @@ final class KeyFrameFinder {
     private @Nullable Frame frame;
     private boolean isFrameStartRefuted;
     private boolean hasMarkedKeyFrames;
+
+    /** The presentation time of the last video frame. It does not wrap around. */
+    private long presentationTime;
 
     KeyFrameFinder(ScanResults results, ProgramTables tables) {
         this.results = results;
@@ -58,10 +62,18 @@ final class KeyFrameFinder {
         hasMarkedKeyFrames |= stream.isVideo() && stream.isRandomAccessPoint();
         boolean isMarkingUnknown = !hasMarkedKeyFrames && codec.needsRandomAccessIndicator();
         boolean isKeyFrame = stream.isVideo() ? stream.isRandomAccessPoint() || isMarkingUnknown : !tables.hasVideo();
+        long time = stream.isVideo() ? packet.getPresentationTime() : -1;
+        if (time >= 0) {
+            presentationTime += TransportPacket.subtractTimes(time, presentationTime);
+        }
+        if (stream.isVideo()) {
+            results.addVideoFrame(stream.getUnitOffset(), presentationTime);
+        }
         frame = new Frame(
                 stream.getUnitOffset(),
                 codec,
                 isKeyFrame,
+                time >= 0,
                 tables.getPackets(),
                 packet.getPid(),
                 packet.getContinuityCounter(),
@@ -83,6 +95,8 @@ final class KeyFrameFinder {
             return;
         }
         boolean isKeyFrame = frame.isKeyFrame;
+        boolean isGroupClosed = false;
+        int recoveryFrameCount = 0;
         var newParameterSets = new TreeMap<Integer, ByteString>();
         int index = findStartCode(0);
         while (index < framePrefix.position()) {
@@ -90,6 +104,11 @@ final class KeyFrameFinder {
             int nextIndex = findStartCode(index + 3);
             // The start code of a PES header is the only one with the high bit set in H.264 and HEVC.
             if (code < 0xBD) {
+                ByteBuffer unitBytes = framePrefix.slice(index + 3, Math.max(1, nextIndex - index - 3));
+                isGroupClosed |= frame.codec.marksClosedGroup(unitBytes);
+                if (frame.codec == Codec.H264) {
+                    recoveryFrameCount = Math.max(recoveryFrameCount, RecoveryPoints.parseUnit(unitBytes));
+                }
                 isKeyFrame |= frame.codec.marksKeyFrame(code);
                 int nextByte = index + 4 < nextIndex ? Byte.toUnsignedInt(framePrefix.get(index + 4)) : 0;
                 if (frame.codec.marksParameterSet(code, nextByte)) {
@@ -112,6 +131,9 @@ final class KeyFrameFinder {
             ByteString header = frame.tablePackets;
             if (!missingParameterSets.isEmpty()) {
                 header = header.concat(createPackets(frame, ByteString.copyFrom(parameterSetsByType.values())));
+            }
+            if (frame.hasTime && !isGroupClosed) {
+                results.expectOverlap(frame.offset, recoveryFrameCount);
             }
             results.addKeyFrame(frame.offset, header, !isFrameStartRefuted);
         }

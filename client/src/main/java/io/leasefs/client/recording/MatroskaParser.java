@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the boundaries of Matroska and WebM (RFC 9559): the end of a cluster, and the end of each block in a cluster
@@ -63,7 +64,11 @@ final class MatroskaParser extends ElementParser {
     private boolean isFirstVideoBlockPending;
     private long groupOffset;
     private long groupEndOffset;
-    private long groupTrackNumber;
+    private long clusterTime;
+
+    /** The start of the last block's body, or null if that is too short. */
+    private @Nullable ByteBuffer blockPrefix;
+
     private boolean hasGroupReference;
 
     MatroskaParser(ScanResults results, long startOffset) {
@@ -154,14 +159,17 @@ final class MatroskaParser extends ElementParser {
         switch (elementId) {
             case EBML -> startFile(element);
             case INFO, TRACKS -> addToFileHeader(element, body);
-            case TIMESTAMP -> clusterTimestamp = element;
+            case TIMESTAMP -> {
+                clusterTimestamp = element;
+                clusterTime = readUnsigned(body, 0, body.limit());
+            }
             case CHECKSUM -> checksumOffset = checksumOffset > clusterOffset ? checksumOffset : elementOffset;
             case REFERENCE_BLOCK -> hasGroupReference = true;
-            case BLOCK -> groupTrackNumber = hasBlockHeader(body) ? readVarint(body, 0) : 0;
+            case BLOCK -> blockPrefix = hasBlockHeader(body) ? body : null;
             case SIMPLE_BLOCK -> {
                 if (hasBlockHeader(body)) {
                     int flags = body.get(getVarintBytes(body, 0) + Short.BYTES);
-                    addBlock(elementOffset, readVarint(body, 0), (flags & KEY_FRAME_FLAG) != 0);
+                    addBlock(elementOffset, body, (flags & KEY_FRAME_FLAG) != 0);
                 }
             }
             default -> {}
@@ -169,7 +177,7 @@ final class MatroskaParser extends ElementParser {
         boolean endsGroup = getOffset() == groupEndOffset;
         if (endsGroup) {
             groupEndOffset = 0;
-            addBlock(groupOffset, groupTrackNumber, !hasGroupReference);
+            addBlock(groupOffset, blockPrefix, !hasGroupReference);
         }
         // The children of a segment, such as the cues after the last cluster, have ids of four bytes.
         boolean followsClusters = clusterOffset >= 0 && elementId >>> 24 != 0 && elementId != CLUSTER;
@@ -190,7 +198,9 @@ final class MatroskaParser extends ElementParser {
     private long getCollectedByteCount() {
         return switch (elementId) {
             case EBML, INFO, TRACKS -> results.getMaxHeaderBytes();
-            case TIMESTAMP, SIMPLE_BLOCK, BLOCK -> BLOCK_HEADER_BYTES;
+            case TIMESTAMP -> BLOCK_HEADER_BYTES;
+            case SIMPLE_BLOCK, BLOCK ->
+                BLOCK_HEADER_BYTES + (results.allowsOverlap() ? RecoveryPoints.SAMPLE_PREFIX_BYTES : 0);
             default -> 0;
         };
     }
@@ -254,15 +264,33 @@ final class MatroskaParser extends ElementParser {
         }
     }
 
-    private void addBlock(long blockOffset, long trackNumber, boolean isKeyFrame) {
+    private void addBlock(long blockOffset, @Nullable ByteBuffer block, boolean isKeyFrame) {
+        long trackNumber = block == null ? 0 : readVarint(block, 0);
         if (videoTrackNumber != 0 && trackNumber != videoTrackNumber) {
             awaitedBlockCount = Math.max(0, awaitedBlockCount - 1);
             return;
         }
         awaitedBlockCount = 0;
+        boolean startsCluster = isFirstVideoBlockPending && results.getBoundary() <= clusterOffset;
+        if (videoTrackNumber != 0 && block != null) {
+            long frameOffset = startsCluster ? clusterOffset : blockOffset;
+            int timeIndex = getVarintBytes(block, 0);
+            if (results.addVideoFrame(frameOffset, clusterTime + block.getShort(timeIndex))) {
+                if (!startsCluster) {
+                    allowSplitOfCluster();
+                }
+                results.addBoundary(frameOffset);
+            }
+            if (isKeyFrame) {
+                // The time and the flags precede the frame.
+                ByteBuffer frame =
+                        block.duplicate().position(timeIndex + Short.BYTES + 1).slice();
+                results.expectOverlap(frameOffset, RecoveryPoints.parseSample(frame));
+            }
+        }
         // The first key frame follows the stream's own header.
         if (isKeyFrame && !fileHeader.isEmpty() && hasVideoBlock) {
-            if (isFirstVideoBlockPending && results.getBoundary() <= clusterOffset) {
+            if (startsCluster) {
                 results.addBoundary(clusterOffset);
                 results.addKeyFrame(clusterOffset, fileHeader);
             } else if (videoTrackNumber != 0 || clusterEndOffset == 0) {

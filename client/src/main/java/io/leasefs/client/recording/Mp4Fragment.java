@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * box. It also rewrites absolute offsets in the box as relative ones.
  */
 final class Mp4Fragment {
-    record Sample(long offset, long size, long duration, int flags, int timeOffset) {
+    /** {@code presentationTime} counts from the fragment's first decoding time. */
+    record Sample(long offset, long size, long duration, int flags, int timeOffset, long presentationTime) {
         boolean isKeyFrame() {
             return (flags & NON_SYNC_SAMPLE) == 0;
         }
@@ -211,7 +212,13 @@ final class Mp4Fragment {
             firstFlags = index == 0 ? sampleFlags : firstFlags;
             long timeOffset = readField(run, flags, TIME_OFFSET_PRESENT, 0);
             if (isListed) {
-                videoSamples.add(new Sample(nextDataOffset, size, duration, (int) sampleFlags, (int) timeOffset));
+                videoSamples.add(new Sample(
+                        nextDataOffset,
+                        size,
+                        duration,
+                        (int) sampleFlags,
+                        (int) timeOffset,
+                        trackDuration + (int) timeOffset));
             }
             nextDataOffset += size;
             trackDuration += duration;

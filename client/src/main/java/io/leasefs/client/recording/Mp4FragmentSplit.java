@@ -13,47 +13,88 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Divides a fragment at the last key frame inside it. Both files get the whole {@code mdat} box, each with its own
- * {@code moof} box. The first file keeps the samples of all other tracks.
+ * {@code moof} box. The first file keeps the samples of all other tracks. If the key frame has leading frames, the first file also
+ * lists it and them, because the second one cannot decode them.
  *
  * @param firstBody replaces the body of the {@code moof} box in the first file. If it is empty, that box cannot be changed in
  *     place, and the first file has the second one's frames too.
  * @param secondBox lists the video from the key frame on
  */
-record Mp4FragmentSplit(ByteString firstBody, ByteString secondBox) {
+record Mp4FragmentSplit(ByteString firstBody, ByteString secondBox, Sample keyFrame) {
     private static final int RUN_PREFIX_BYTES = 3 * Integer.BYTES;
     private static final int SAMPLE_BYTES = 4 * Integer.BYTES;
 
     /** Returns null unless the video of {@code fragment} is one unencrypted {@code traf} box with a key frame after its start. */
-    static @Nullable Mp4FragmentSplit splitFragment(Mp4Box box, Mp4Fragment fragment) {
+    static @Nullable Mp4FragmentSplit splitFragment(Mp4Box box, Mp4Fragment fragment, boolean allowsOverlap) {
         List<Sample> samples = fragment.getVideoSamples();
         int keyFrameIndex = samples.size() - 1;
         while (keyFrameIndex > 0 && !samples.get(keyFrameIndex).isKeyFrame()) {
             keyFrameIndex--;
         }
         Mp4Box track = fragment.getVideoTrack();
-        if (keyFrameIndex <= 0
-                || track == null
-                || track.findBoxes("trun").stream()
-                                .mapToLong(Mp4FragmentSplit::getSampleCount)
-                                .sum()
-                        != samples.size()
-                || !track.findBoxes("saiz").isEmpty()
-                || !track.findBoxes("senc").isEmpty()
-                || samples.stream()
-                        .anyMatch(sample -> sample.offset() < box.bytes().limit())) {
+        if (keyFrameIndex <= 0 || track == null || !isDivisible(box, track, samples)) {
             return null;
         }
+        Sample keyFrame = samples.get(keyFrameIndex);
         ByteString secondBox = createSecondBox(box, track, samples, keyFrameIndex);
         if (fragment.hasImplicitOffsets()) {
-            return new Mp4FragmentSplit(ByteString.EMPTY, secondBox);
+            return new Mp4FragmentSplit(ByteString.EMPTY, secondBox, keyFrame);
         }
-        int remainingCount = keyFrameIndex;
+        limitSampleCount(track, keyFrameIndex + (allowsOverlap ? countOverlapFrames(samples, keyFrameIndex) : 0));
+        return new Mp4FragmentSplit(ByteString.copyFrom(box.getBody()), secondBox, keyFrame);
+    }
+
+    /**
+     * Divides a fragment that starts with a key frame. The first file lists only that frame and its leading frames, and the
+     * second one all samples. Returns null unless the fragment has such frames, and another frame after them.
+     */
+    static @Nullable Mp4FragmentSplit splitAfterLeadingFrames(Mp4Box box, Mp4Fragment fragment) {
+        List<Sample> samples = fragment.getVideoSamples();
+        Mp4Box track = fragment.getVideoTrack();
+        int frameCount = countOverlapFrames(samples, 0);
+        if (frameCount == 0
+                || frameCount == samples.size()
+                || track == null
+                || fragment.hasImplicitOffsets()
+                || !isDivisible(box, track, samples)) {
+            return null;
+        }
+        ByteString secondBox = ByteString.copyFrom(box.bytes().duplicate());
+        for (Mp4Box anyTrack : box.findBoxes("traf")) {
+            limitSampleCount(anyTrack, anyTrack.bytes().equals(track.bytes()) ? frameCount : 0);
+        }
+        return new Mp4FragmentSplit(ByteString.copyFrom(box.getBody()), secondBox, samples.get(0));
+    }
+
+    private static boolean isDivisible(Mp4Box box, Mp4Box track, List<Sample> samples) {
+        return track.findBoxes("trun").stream()
+                                .mapToLong(Mp4FragmentSplit::getSampleCount)
+                                .sum()
+                        == samples.size()
+                && track.findBoxes("saiz").isEmpty()
+                && track.findBoxes("senc").isEmpty()
+                && samples.stream()
+                        .allMatch(sample -> sample.offset() >= box.bytes().limit());
+    }
+
+    /** Counts a key frame and its leading frames, or returns 0 if it has none. */
+    private static int countOverlapFrames(List<Sample> samples, int keyFrameIndex) {
+        int endIndex = keyFrameIndex + 1;
+        while (endIndex < samples.size()
+                && samples.get(endIndex).presentationTime()
+                        < samples.get(keyFrameIndex).presentationTime()) {
+            endIndex++;
+        }
+        return endIndex == keyFrameIndex + 1 ? 0 : endIndex - keyFrameIndex;
+    }
+
+    private static void limitSampleCount(Mp4Box track, int maxSampleCount) {
+        int remainingCount = maxSampleCount;
         for (Mp4Box run : track.findBoxes("trun")) {
             int sampleCount = (int) Math.min(remainingCount, getSampleCount(run));
             run.getBody().putInt(Integer.BYTES, sampleCount);
             remainingCount -= sampleCount;
         }
-        return new Mp4FragmentSplit(ByteString.copyFrom(box.getBody()), secondBox);
     }
 
     private static long getSampleCount(Mp4Box run) {

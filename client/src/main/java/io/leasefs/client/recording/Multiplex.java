@@ -65,7 +65,7 @@ final class Multiplex {
     private int primaryFrameCountSinceBoundary;
     private long lastPacketEndOffset;
 
-    /** The end of the last packet of video, or of the primary stream. */
+    /** The end of the last packet of video, of the primary stream, or of a frame that began before the scanned bytes. */
     private long videoEndOffset = -1;
 
     /** The value of {@code videoEndOffset} when the latest such frame started. */
@@ -118,6 +118,10 @@ final class Multiplex {
         }
     }
 
+    boolean mayEndInsideFrame() {
+        return openStreams.stream().anyMatch(stream -> stream.hasPartialUnit() || !stream.hasUnitEndHint());
+    }
+
     /** Handles a gap in the stream. */
     void endAllFrames() {
         if (!streams.isEmpty()) {
@@ -161,7 +165,7 @@ final class Multiplex {
             keyFrameFinder.addPayload(packet);
         }
         if (event == ElementaryStream.Event.CONTINUATION || event == ElementaryStream.Event.FRAME_START) {
-            if (stream.isVideo() || isPrimary) {
+            if (stream.isVideo() || isPrimary || !stream.hasUnitStart()) {
                 videoEndOffset = endOffset;
             }
             stream.refutableOffset = endOffset;

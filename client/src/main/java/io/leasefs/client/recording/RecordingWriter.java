@@ -84,6 +84,11 @@ public final class RecordingWriter {
         return scanner.isTruncated();
     }
 
+    /** See {@link BoundaryScanner#mayEndInsideFrame}. */
+    public boolean mayEndInsideFrame() {
+        return scanner.mayEndInsideFrame();
+    }
+
     /** Returns the CRC32C of the bytes after the last boundary. */
     public long getTailChecksum() {
         return tailChecksum.getValue();

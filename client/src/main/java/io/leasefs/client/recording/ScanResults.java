@@ -1,5 +1,6 @@
 package io.leasefs.client.recording;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ final class ScanResults {
     /** The key frames after the boundary that become entry points unless the next packet of another stream refutes them. */
     private final ArrayDeque<EntryPoint> unconfirmedKeyFrames = new ArrayDeque<>();
 
+    private final @Nullable OverlapFinder overlapFinder;
     private long boundary;
     private long lastStreamStartOffset;
     private int skippedKeyFrameCount;
@@ -24,6 +26,7 @@ final class ScanResults {
 
     ScanResults(@Nullable SplitListener listener) {
         this.listener = listener;
+        this.overlapFinder = listener != null && listener.allowsOverlap() ? new OverlapFinder(listener) : null;
     }
 
     /** Without a listener, a parser need not keep headers or find key frames. */
@@ -45,7 +48,46 @@ final class ScanResults {
                 && unconfirmedKeyFrames.getFirst().offset() <= offset) {
             addEntryPoint(unconfirmedKeyFrames.removeFirst());
         }
-        boundary = Math.max(boundary, offset);
+        long nextBoundary = Math.max(boundary, offset);
+        if (overlapFinder != null) {
+            overlapFinder.reportEntryPoints(boundary, nextBoundary);
+        }
+        boundary = nextBoundary;
+    }
+
+    boolean allowsOverlap() {
+        return overlapFinder != null;
+    }
+
+    /** See {@link OverlapFinder#addFrame}. */
+    @CanIgnoreReturnValue
+    boolean addVideoFrame(long offset, long presentationTime) {
+        if (overlapFinder == null) {
+            return false;
+        }
+        boolean endsOverlap = overlapFinder.addFrame(offset, presentationTime);
+        overlapFinder.reportEntryPoints(boundary, boundary);
+        return endsOverlap;
+    }
+
+    /** Precedes {@link #addKeyFrame} if the last video frame is a key frame that later frames may bypass with their references. */
+    void expectOverlap(long offset, int recoveryFrameCount) {
+        if (overlapFinder != null) {
+            overlapFinder.addKeyFrame(offset, recoveryFrameCount);
+        }
+    }
+
+    /** See {@link OverlapFinder#dropKeyFrames}. */
+    void dropKeyFrames() {
+        if (overlapFinder != null) {
+            overlapFinder.dropKeyFrames();
+        }
+    }
+
+    void addWarning(SplitListener.Warning warning, long offset) {
+        if (listener != null) {
+            listener.addWarning(warning, offset);
+        }
     }
 
     long getLastStreamStartOffset() {
@@ -96,6 +138,7 @@ final class ScanResults {
 
     /** The boundary may have passed {@code offset} by a part of the signature. */
     void addStreamStart(long offset, long previousEndOffset) {
+        dropKeyFrames();
         if (listener != null && offset > lastStreamStartOffset) {
             listener.addEntryPoint(new EntryPoint(offset, ByteString.EMPTY, true, previousEndOffset, null));
         }
@@ -129,7 +172,12 @@ final class ScanResults {
 
     void addEntryPoint(EntryPoint entryPoint) {
         if (listener != null && entryPoint.offset() >= boundary) {
-            listener.addEntryPoint(entryPoint);
+            if (overlapFinder == null) {
+                listener.addEntryPoint(entryPoint);
+            } else {
+                overlapFinder.addEntryPoint(entryPoint);
+                overlapFinder.reportEntryPoints(boundary, entryPoint.getFlushOffset());
+            }
             boundary = entryPoint.getFlushOffset();
             skippedKeyFrameCount = 0;
         }

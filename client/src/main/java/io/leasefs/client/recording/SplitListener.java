@@ -4,7 +4,30 @@ import com.google.protobuf.ByteString;
 
 /** Receives what is needed to split a stream into playable files, before the scanner's boundary passes the offset. */
 public interface SplitListener {
+    /** A reason why the files of a stream may not play by themselves. */
+    enum Warning {
+        /** Frames next to an entry point depend on both files, and the previous one does not extend over them. */
+        DEPENDENT_KEY_FRAME,
+        /** The header of MP4 or Matroska follows binary data, and so starts no stream. */
+        EMBEDDED_STREAM,
+        /** The timestamps skip frames where a restarted recorder continues the stream. */
+        SKIPPED_FRAMES
+    }
+
     void addEntryPoint(EntryPoint entryPoint);
+
+    /**
+     * Returns whether two files may overlap, so that each frame plays in one of them. An entry point is then reported before the
+     * boundary passes its {@link EntryPoint#previousEndOffset}, which can be many frames after its key frame.
+     */
+    default boolean allowsOverlap() {
+        return false;
+    }
+
+    /** Reports a frame of the first video stream, in decoding order, if the listener {@linkplain #allowsOverlap allows an overlap}. */
+    default void addVideoFrame(long presentationTime) {}
+
+    default void addWarning(Warning warning, long offset) {}
 
     /**
      * The scanned bytes at {@code offset} hold an offset or a size that would be wrong after a split. The

@@ -25,6 +25,7 @@ record TransportPacket(ByteBuffer bytes, int startIndex) {
     private static final int PCR_BYTES = 6;
     private static final int PES_TIMES_INDEX = 9;
     private static final int TIME_BYTES = 5;
+    private static final int TIME_BITS = 33;
 
     /** Writes a packet with as much of {@code payload} as fits, and stuffing before a shorter one. */
     static void writePacket(ByteBuffer target, int pid, int counter, ByteBuffer payload) {
@@ -108,6 +109,20 @@ record TransportPacket(ByteBuffer bytes, int startIndex) {
 
     /** Returns the decoding time of the PES packet that starts here, in units of 1/90,000 s, or -1. */
     long getDecodingTime() {
+        return readTime(true);
+    }
+
+    /** Like {@link #getDecodingTime}. */
+    long getPresentationTime() {
+        return readTime(false);
+    }
+
+    /** Returns {@code time - previousTime} in the arithmetic of timestamps, which wrap around. */
+    static long subtractTimes(long time, long previousTime) {
+        return (time - previousTime) << (Long.SIZE - TIME_BITS) >> (Long.SIZE - TIME_BITS);
+    }
+
+    private long readTime(boolean isDecodingTime) {
         if (!startsPesPacket() || isScrambled() || getPayloadBytes() < PES_TIMES_INDEX + 2 * TIME_BYTES) {
             return -1;
         }
@@ -116,7 +131,7 @@ record TransportPacket(ByteBuffer bytes, int startIndex) {
         if (timeFlags < 2 || (payload.get(PES_TIMES_INDEX - 3) & 0xC0) != 0x80) {
             return -1;
         }
-        int index = PES_TIMES_INDEX + (timeFlags == 3 ? TIME_BYTES : 0);
+        int index = PES_TIMES_INDEX + (isDecodingTime && timeFlags == 3 ? TIME_BYTES : 0);
         return (payload.get(index) & 0x0EL) << 29
                 | (payload.getShort(index + 1) & 0xFFFEL) << 14
                 | (payload.getShort(index + 3) & 0xFFFEL) >>> 1;

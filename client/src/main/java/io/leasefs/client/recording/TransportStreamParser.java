@@ -28,8 +28,6 @@ final class TransportStreamParser implements ContainerParser {
     /** A damaged range that is shorter than this counts as part of a frame, and contains no boundary. */
     private static final int MAX_DAMAGE_BYTES = 64 << 10;
 
-    private static final int TIME_BITS = 33;
-
     /** One second. A stream that advances by at most this much is continued, even if some packets were lost. */
     private static final long MAX_CONTINUOUS_TIME_STEP = 90_000;
 
@@ -129,7 +127,7 @@ final class TransportStreamParser implements ContainerParser {
                     && lastTime != null
                     && index + TransportPacket.PACKET_BYTES <= bytes.limit()
                     && packet.getDecodingTime() >= 0) {
-                long step = (packet.getDecodingTime() - lastTime) << (Long.SIZE - TIME_BITS) >> (Long.SIZE - TIME_BITS);
+                long step = TransportPacket.subtractTimes(packet.getDecodingTime(), lastTime);
                 if (step < 0) {
                     return false;
                 }
@@ -162,6 +160,10 @@ final class TransportStreamParser implements ContainerParser {
     @Override
     public boolean isTruncated() {
         return layout != null && window.position() > 0;
+    }
+
+    boolean mayEndInsideFrame() {
+        return layout != null && multiplex.mayEndInsideFrame();
     }
 
     void forceBoundary() {

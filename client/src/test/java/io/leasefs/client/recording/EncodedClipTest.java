@@ -285,7 +285,6 @@ class EncodedClipTest {
     }
 
     @Test
-    @ExpectedFailure("the frames before a key frame of an open group of pictures depend on both files")
     void keepsFramesOfOpenGroupsOfPictures() throws Exception {
         byte[] clip = Clips.encodeClip(3, " -an -c:v mpeg2video -bf 2 -g 24" + MPEG_TS);
         stream.scanInPieces(clip, 1000);
@@ -294,7 +293,63 @@ class EncodedClipTest {
         for (byte[] file : stream.splitAtEntryPoints()) {
             frames.addAll(decodeFrames(file));
         }
-        assertThat(frames).isEqualTo(decodeFrames(clip));
+        // The leading frames refer to the next file's key frame, so the previous file has that too.
+        assertThat(frames).hasSize(75 + stream.entryPoints.size());
+        assertThat(frames.stream().distinct().toList()).isEqualTo(decodeFrames(clip));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                " -c:v libx264 -g 24 -bf 3" + MPEG_TS,
+                " -c:v libx264 -g 24 -bf 3" + MATROSKA,
+                " -c:v libx264 -g 24 -bf 3" + FRAGMENTED_MP4,
+                " -c:v libx265 -x265-params keyint=24:open-gop=0:radl=2:scenecut=0:log-level=none" + MPEG_TS
+            })
+    void closedGroupsOfPicturesDoNotOverlap(String options) throws Exception {
+        stream.scanInPieces(Clips.encodeClip(3, " -an" + options), 1000);
+
+        assertThat(stream.entryPoints).isNotEmpty().allMatch(entry -> entry.previousEndOffset() == entry.offset());
+        assertThat(stream.warnings).isEmpty();
+    }
+
+    @Test
+    void warnsAboutFirstIntraRefreshOfMp4() throws Exception {
+        stream.scanInPieces(
+                Clips.encodeClip(
+                        3, " -an -c:v libx264 -x264-params keyint=25:intra-refresh=1:bframes=0" + FRAGMENTED_MP4),
+                1000);
+
+        assertThat(stream.warnings).containsExactly(SplitListener.Warning.DEPENDENT_KEY_FRAME);
+    }
+
+    @Test
+    @ExpectedFailure("the first recovery point of MP4 becomes an entry point before its sample shows the intra refresh")
+    void overlapsAtFirstIntraRefreshOfMp4() throws Exception {
+        stream.scanInPieces(
+                Clips.encodeClip(
+                        3, " -an -c:v libx264 -x264-params keyint=25:intra-refresh=1:bframes=0" + FRAGMENTED_MP4),
+                1000);
+
+        assertThat(stream.entryPoints).allMatch(entry -> entry.previousEndOffset() > entry.offset());
+    }
+
+    @Test
+    void warnsAboutStreamAfterBinaryData() throws Exception {
+        stream.scanBytes(new byte[100], Clips.encodeClip(1, H264_AND_AAC + FRAGMENTED_MP4));
+
+        assertThat(stream.warnings).containsExactly(SplitListener.Warning.EMBEDDED_STREAM);
+    }
+
+    @Test
+    void suspectsTransportStreamThatEndsInsideFrame() throws Exception {
+        byte[] clip = Clips.encodeClip(2, H264_AND_AAC + MPEG_TS);
+        int cutOffset = Clips.findVideoFrames(clip).get(25) + 2 * PACKET_BYTES;
+        stream.scanBytes(Arrays.copyOf(clip, cutOffset));
+        assertThat(stream.scanner.mayEndInsideFrame()).isTrue();
+
+        stream.scanBytes(Arrays.copyOfRange(clip, cutOffset, clip.length));
+        assertThat(stream.scanner.mayEndInsideFrame()).isFalse();
     }
 
     @Test

@@ -31,7 +31,7 @@ class Mp4FragmentSplitTest {
         Mp4Box box = copyBox(clip, fragmentOffset);
 
         Mp4FragmentSplit split = requireNonNull(
-                Mp4FragmentSplit.splitFragment(box, new Mp4Fragment(box, fragmentOffset, movie, true)),
+                Mp4FragmentSplit.splitFragment(box, new Mp4Fragment(box, fragmentOffset, movie, true), true),
                 "the fragment was not divided");
 
         ByteString source = ByteString.copyFrom(clip, 0, Clips.findFragment(clip, 2));

@@ -17,14 +17,27 @@ final class ScannedStream implements SplitListener {
     final List<Long> boundaries = new ArrayList<>();
     final List<EntryPoint> entryPoints = new ArrayList<>();
 
+    final List<Warning> warnings = new ArrayList<>();
+
     private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     private final Map<Long, ByteString> replacementsByOffset = new LinkedHashMap<>();
 
     @Override
     public void addEntryPoint(EntryPoint entryPoint) {
-        assertThat(entryPoint.offset() + (entryPoint.isStreamStart() ? BoundaryScanner.MAX_STREAM_SIGNATURE_BYTES : 0))
+        assertThat(entryPoint.getFlushOffset()
+                        + (entryPoint.isStreamStart() ? BoundaryScanner.MAX_STREAM_SIGNATURE_BYTES : 0))
                 .isGreaterThanOrEqualTo(scanner.getBoundary());
         entryPoints.add(entryPoint);
+    }
+
+    @Override
+    public boolean allowsOverlap() {
+        return true;
+    }
+
+    @Override
+    public void addWarning(Warning warning, long offset) {
+        warnings.add(warning);
     }
 
     @Override
