@@ -11,8 +11,19 @@ again meanwhile is filled up to the new length. A lookup no longer raises the le
 **Cost.** The open of a live file reads its last byte, and waits up to 1 s if that is unreadable. A descriptor that is opened during a fault now knows the
 node's length, and its first read ended there after the fault. So a read across a lower bound now waits up to 200 ms for a longer length.
 
-**Limit.** By the kernel's algorithm, `splice` obtains a page and then reads the length. A reader that is suspended between those two steps, for the whole round trip in which the
-mount reads the last byte, could still see the padding. FUSE can neither fill a page beyond the length nor wait for such a reader. Refusing cached reads of live
-files would prevent it, and was rejected because `mmap` and `sendfile` would always fail. It was not observed, and no test can force it.
-
 **Tests.** `KernelLengthTest.getattrDropsPaddedPageBeforeItRaisesTheLength` and `lookupLeavesLengthOfOpenFileToTheOpen`.
+
+**Still open,** by reading. `filemap_splice_read` obtains a page and then reads the length. A reader that is preempted between those two steps, for the whole
+round trip in which the mount reads the last byte, takes the padding for data. It did not show in 23 million calls by up to 24 readers that shared one core with a
+busy process, but that kernel ran with `preempt=none`, which has no preemption at that point. `KernelLengthTest.pageOfPreemptedSpliceHasNoPaddingBelowTheLength`, an expected
+failure, performs the two steps in the kernel's place.
+
+The reader sends no request between the steps, and FUSE cannot wait for it. So the mount has to avoid the padded page or the raise, and each way breaks a guarantee:
+
+| Design | Why not |
+|---|---|
+| store the new bytes in the page first | The kernel raises the length before it copies a store |
+| refuse or delay a cached read of the last page | `sendfile` and `mmap` could not read the flushed bytes of an idle file, or the proven ones during a recovery |
+| never raise the length after such a read | `lseek(SEEK_END)` would miss flushes, on every descriptor of the file |
+
+The fix belongs in the kernel. A patch that was posted in May 2026 makes `fuse_splice_read` bypass the page cache for a handle with direct I/O.

@@ -258,7 +258,7 @@ public final class ClusterFileSystem implements FuseOperations {
     /**
      * Passes the node's length to its streams, and to the kernel if it has a descriptor.
      *
-     * @param isOptional whether the kernel may keep an older length if the last byte is not readable promptly
+     * @param isOptional whether the length is raised without its last byte if that is not readable promptly
      */
     private void raiseLengths(Node node, KernelFile kernelFile, boolean isOptional) throws IOException {
         FileStatus status = node.getStatus();

@@ -40,7 +40,7 @@ final class KernelLength {
     /**
      * Every stream of the node must already know {@code length}, so that a page that is read again is filled up to it.
      *
-     * @param lastByte null if it is unreadable, in which case only a later reply raises the kernel's length
+     * @param lastByte null if it is unreadable
      */
     synchronized void raiseLength(long length, @Nullable Byte lastByte, KernelFile kernelFile) throws IOException {
         if (isStored(length) || length < getReplyLength()) {
@@ -48,8 +48,8 @@ final class KernelLength {
         }
         kernelFile.dropPages();
         raiseReplyLength(length);
+        kernelFile.raiseLength(length, lastByte);
         if (lastByte != null) {
-            kernelFile.raiseLength(length, lastByte);
             storedLength = length;
         }
     }

@@ -8,10 +8,13 @@ import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.LeaseFsOutputStream;
 import io.leasefs.mount.fuse.FuseOperations.KernelFile;
 import io.leasefs.protocol.FilePath;
+import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.embedded.EmbeddedCluster;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,7 +31,7 @@ class KernelLengthTest {
         }
 
         @Override
-        public void raiseLength(long length, byte lastByte) throws IOException {
+        public void raiseLength(long length, @Nullable Byte lastByte) throws IOException {
             notifications.add("store " + length);
             if (growsDuringStore) {
                 growsDuringStore = false;
@@ -89,6 +92,21 @@ class KernelLengthTest {
         long length = fileSystem.getAttributes(nodeId, kernelFile).length();
 
         assertThat(notifications).contains("store " + length);
+    }
+
+    /** Performs the steps of the kernel's {@code filemap_splice_read}, with a preemption between the two. */
+    @Test
+    @ExpectedFailure(
+            "sendfile of a live file can read zeros if it is preempted between obtaining a page and reading the length")
+    void pageOfPreemptedSpliceHasNoPaddingBelowTheLength() throws IOException {
+        long handleId = fileSystem.openFile(nodeId, kernelFile).handleId();
+        ByteBuffer page = ByteBuffer.allocate(4096);
+        fileSystem.readFile(handleId, 0, page);
+
+        appendBytes();
+        long length = fileSystem.getAttributes(nodeId, kernelFile).length();
+
+        assertThat((long) page.position()).isGreaterThanOrEqualTo(length);
     }
 
     private long lookUpLength() throws IOException {

@@ -18,6 +18,7 @@ import io.leasefs.mount.fuse.FuseSession;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.testkit.ExpectedFailure;
+import io.leasefs.testkit.SeededContent;
 import io.leasefs.testkit.embedded.EmbeddedCluster;
 import java.io.IOException;
 import java.io.InputStream;
@@ -51,6 +52,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Changes the cluster between the computation of a reply and its arrival in the kernel. */
 class MountRaceTest {
     private static final int SEEK_END = 2;
+    private static final int O_WRONLY = 1;
 
     /** By the name of an operation: what runs once, before its next reply. */
     private final Map<String, Executable> hooks = new ConcurrentHashMap<>();
@@ -151,6 +153,31 @@ class MountRaceTest {
                 callFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT), descriptor);
             }
         }
+    }
+
+    /** With 4,097 bytes, the last one is the first of its page. */
+    @ParameterizedTest
+    @ValueSource(ints = {200, 4097})
+    void sendfileIncludesFlushWhoseLastByteIsUnreadableAtTheOpen(int length) throws Throwable {
+        byte[] content = new SeededContent(1).generateBytes(0, length);
+        Path copy = cluster.getDirectory().resolve("copy");
+        try (LeaseFsOutputStream output = client.createFile("/live")) {
+            output.write(content, 0, 100);
+            output.flush();
+            try (FileChannel _ = FileChannel.open(mount.resolve("live"))) {
+                output.write(content, 100, length - 100);
+                output.flush();
+                // The first lookup of the open learns the length.
+                hooks.put("lookUpName", () -> {
+                    output.close();
+                    cluster.getChunkServers().forEach(ChunkServerNode::close);
+                });
+                hooks.put("openFile", cluster::restartChunkServers);
+
+                copyWithSendfile(mount.resolve("live"), copy);
+            }
+        }
+        assertThat(copy).hasBinaryContent(content);
     }
 
     @Test
@@ -294,6 +321,25 @@ class MountRaceTest {
             } finally {
                 callFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT), descriptor);
             }
+        }
+    }
+
+    /** Java's own calls request the length first, which raises it. */
+    private static void copyWithSendfile(Path source, Path target) throws Throwable {
+        var open = FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT);
+        var sendfile = FunctionDescriptor.of(JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG);
+        try (Arena arena = Arena.ofConfined()) {
+            Object input = callFunction("open", open, arena.allocateFrom(source.toString()), 0);
+            Object output = callFunction(
+                    "open", open, arena.allocateFrom(Files.createFile(target).toString()), O_WRONLY);
+            long byteCount;
+            do {
+                byteCount = (long) callFunction("sendfile", sendfile, output, input, 0L, 1L << 20);
+            } while (byteCount > 0);
+            for (Object descriptor : List.of(input, output)) {
+                callFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT), descriptor);
+            }
+            assertThat(byteCount).as("the result of sendfile").isZero();
         }
     }
 

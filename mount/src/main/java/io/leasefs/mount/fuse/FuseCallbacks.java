@@ -20,6 +20,7 @@ import java.lang.invoke.MethodHandles;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Translates libfuse's callbacks into {@link FuseOperations}. The offsets are those of the C structs on x86-64. */
 final class FuseCallbacks {
@@ -29,6 +30,7 @@ final class FuseCallbacks {
     private static final int MAX_READ_BYTES = 1 << 20;
     private static final int MAX_NAME_BYTES = 4096;
     private static final int STAT_BYTES = 144;
+    private static final int EFAULT = 14;
 
     private static final int ENTRY_BYTES = 176;
     private static final int ENTRY_STAT_OFFSET = 16;
@@ -143,14 +145,20 @@ final class FuseCallbacks {
                 checkNotification(library.invalidateNode.callWith(session, nodeId, 0L, 0L), nodeId);
             }
 
-            // Only a store of bytes raises a length.
+            // Only a store of bytes raises a length. The kernel raises it before it copies them, so a store from the
+            // null
+            // address fails with EFAULT after that, and changes no page.
             @Override
-            public void raiseLength(long length, byte lastByte) throws IOException {
+            public void raiseLength(long length, @Nullable Byte lastByte) throws IOException {
+                MemorySegment source = lastByte == null ? MemorySegment.NULL : arena.allocateFrom(JAVA_BYTE, lastByte);
                 MemorySegment buffers = arena.allocate(BUFFER_VECTOR_BYTES, Long.BYTES);
                 buffers.set(JAVA_LONG, 0, 1); // count
                 buffers.set(JAVA_LONG, 24, 1); // buf[0].size
-                buffers.set(ADDRESS, 40, arena.allocateFrom(JAVA_BYTE, lastByte)); // buf[0].mem
-                checkNotification(library.storeBytes.callWith(session, nodeId, length - 1, buffers, 0), nodeId);
+                buffers.set(ADDRESS, 40, source); // buf[0].mem
+                long result = library.storeBytes.callWith(session, nodeId, length - 1, buffers, 0);
+                if (lastByte != null || result != -EFAULT) {
+                    checkNotification(result, nodeId);
+                }
             }
         };
     }

@@ -30,8 +30,10 @@ public interface FuseOperations {
          * Raises the length, and makes the kernel ignore the attributes in its replies to all earlier requests. A reply alone is
          * not enough: the kernel ignores it if it applied another since the request, even an older one, whose length {@code
          * lseek} then returns.
+         *
+         * @param lastByte null if it is unknown
          */
-        void raiseLength(long length, byte lastByte) throws IOException;
+        void raiseLength(long length, @Nullable Byte lastByte) throws IOException;
     }
 
     record DirectoryEntry(String name, long inodeNumber, boolean isDirectory) {}
