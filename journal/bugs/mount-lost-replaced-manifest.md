@@ -4,10 +4,10 @@
 
 **Cause.** A descriptor reads a replaced file from the trash, but the previous version of a manifest is removed at once.
 
-**Fix.** The mount reads a closed manifest when it is opened.
+**Fix.** The mount reads a closed manifest when it is opened. A first fix kept only 1 MiB, and a later model-run test showed the error with 1.5 MiB. A manifest
+above 1 MiB is now copied to a temporary file without a name (`FileCopy`).
 
-**Cost.** Up to 1 MiB of heap per descriptor of a manifest. The bytes after the first 1 MiB are still read on demand, and fail after a replacement.
-A later test of the mount showed that on real processes. It is open (`MountRaceTest.descriptorKeepsLargeManifestThatAnUploadReplaces`, an expected failure), because a
-whole copy per descriptor has no bound.
+**Cost.** An open reads the whole manifest. Each descriptor takes up to 1 MiB of heap, or the manifest's length in the temporary directory. Without that space, the
+manifest is read on demand as before, because a failed open would be worse.
 
-**Test.** `MountRaceTest.descriptorKeepsManifestThatAnUploadReplaces`.
+**Tests.** `MountRaceTest.descriptorKeepsManifestThatAnUploadReplaces` and `descriptorKeepsLargeManifestThatAnUploadReplaces`.

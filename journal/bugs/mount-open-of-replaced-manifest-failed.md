@@ -10,6 +10,6 @@ open of a manifest whose whole content is known needs no request, so the kernel'
 
 **Cost.** For 30 s after such a failure, `stat` of that name reads each new version, and waits if it is unreadable. Up to 64 MiB of heap hold the contents.
 
-**Limit.** A manifest above 1 MiB still needs the leader at its open, and its remainder is read on demand.
+**Limit.** A lookup does not read a manifest above 8 MiB, and [gives up after 5 s](mount-lookup-of-manifest-never-ended.md).
 
 **Test.** `MountRaceTest.openSucceedsIfManifestIsReplacedAfterEveryLookup`.

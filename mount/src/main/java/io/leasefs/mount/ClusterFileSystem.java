@@ -13,8 +13,11 @@ import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.Manifests;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.error.NotFoundException;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +42,10 @@ public final class ClusterFileSystem implements FuseOperations {
     private static final int MAX_PREFETCHED_FILE_BYTES = 1 << 20;
     private static final Duration PREFETCHED_FILE_TIMEOUT = Duration.ofSeconds(30);
 
+    private static final int MAX_CONTENDED_MANIFEST_BYTES = 8 << 20;
+    private static final Duration CONTENDED_LOOKUP_TIMEOUT = Duration.ofSeconds(5);
+    private static final Path TEMPORARY_DIRECTORY = Path.of(System.getProperty("java.io.tmpdir"));
+
     private interface ClientCall<T> {
         T callClient() throws IOException;
     }
@@ -53,7 +60,7 @@ public final class ClusterFileSystem implements FuseOperations {
     private final Prefetcher<ByteBuffer> contents = new Prefetcher<>(
             entry -> !entry.isDirectory() && !entry.isOpen() && entry.length() <= MAX_PREFETCHED_FILE_BYTES,
             PREFETCHED_FILE_TIMEOUT,
-            this::fetchContent);
+            fileId -> fetchContent(fileId, MAX_PREFETCHED_FILE_BYTES));
     private final ContendedManifests contendedManifests = new ContendedManifests();
     private final AtomicLong lastHandleId = new AtomicLong();
     private final Map<Long, OpenFile> openFiles = new ConcurrentHashMap<>();
@@ -211,18 +218,21 @@ public final class ClusterFileSystem implements FuseOperations {
     /** Reads a contended manifest too, so that no upload can fail the open that follows. */
     private FileStatus lookUpEntry(long directoryId, String name) throws IOException {
         long missingFileId = 0;
+        long startNanos = System.nanoTime();
         while (true) {
             FileStatus status = getProvenEntryStatus(directoryId, name);
             var identity = Node.Identity.fromStatus(status);
             if (status.isDirectory()
                     || status.isOpen()
                     || status.inodeId() == missingFileId
+                    || status.length() > MAX_CONTENDED_MANIFEST_BYTES
+                    || System.nanoTime() - startNanos > CONTENDED_LOOKUP_TIMEOUT.toNanos()
                     || !contendedManifests.containsName(directoryId, name)) {
                 return status;
             }
             try {
                 if (contendedManifests.findContent(identity).isEmpty()) {
-                    contendedManifests.putContent(identity, fetchContent(status.inodeId()));
+                    contendedManifests.putContent(identity, fetchContent(status.inodeId(), status.length()));
                 }
                 return status;
             } catch (NotFoundException _) {
@@ -324,10 +334,17 @@ public final class ClusterFileSystem implements FuseOperations {
             return new OpenFile(node, client.openPrefix(fileId), prefetchedBytes.orElse(ByteBuffer.allocate(0)));
         }
         try {
+            long length = node.identity.closedLength();
             Optional<ByteBuffer> knownBytes =
                     contendedManifests.findContent(node.identity).or(() -> prefetchedBytes);
-            ByteBuffer firstBytes = knownBytes.isPresent() ? knownBytes.get() : fetchContent(fileId);
-            boolean isComplete = firstBytes.limit() >= node.identity.closedLength();
+            if (length > MAX_PREFETCHED_FILE_BYTES) {
+                FileCopy copy = tryCopyManifest(fileId, length, knownBytes.filter(bytes -> bytes.limit() >= length));
+                return copy != null
+                        ? new OpenFile(node, copy)
+                        : new OpenFile(node, client.openPrefix(fileId), ByteBuffer.allocate(0));
+            }
+            ByteBuffer firstBytes = knownBytes.isPresent() ? knownBytes.get() : fetchContent(fileId, length);
+            boolean isComplete = firstBytes.limit() >= length;
             return new OpenFile(node, isComplete ? null : client.openPrefix(fileId), firstBytes);
         } catch (NotFoundException error) {
             contendedManifests.addName(node.directoryId, name);
@@ -335,9 +352,17 @@ public final class ClusterFileSystem implements FuseOperations {
         }
     }
 
-    private ByteBuffer fetchContent(long fileId) throws IOException {
+    private @Nullable FileCopy tryCopyManifest(long fileId, long length, Optional<ByteBuffer> content)
+            throws IOException {
+        try (InputStream input =
+                content.isPresent() ? new ByteArrayInputStream(content.get().array()) : client.openPrefix(fileId)) {
+            return FileCopy.tryCreate(TEMPORARY_DIRECTORY, input, length);
+        }
+    }
+
+    private ByteBuffer fetchContent(long fileId, long maxBytes) throws IOException {
         try (LeaseFsInputStream input = client.openPrefix(fileId)) {
-            var bytes = new byte[(int) Math.min(input.getKnownLength(), MAX_PREFETCHED_FILE_BYTES)];
+            var bytes = new byte[(int) Math.min(input.getKnownLength(), maxBytes)];
             input.readFully(0, bytes, 0, bytes.length);
             return ByteBuffer.wrap(bytes);
         }

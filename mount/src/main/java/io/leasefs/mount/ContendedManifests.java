@@ -42,6 +42,6 @@ final class ContendedManifests {
     }
 
     Optional<ByteBuffer> findContent(Node.Identity identity) {
-        return Optional.ofNullable(contents.getIfPresent(identity)).map(ByteBuffer::asReadOnlyBuffer);
+        return Optional.ofNullable(contents.getIfPresent(identity)).map(ByteBuffer::duplicate);
     }
 }

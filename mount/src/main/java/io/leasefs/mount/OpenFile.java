@@ -17,6 +17,7 @@ final class OpenFile {
 
     final Node node;
     final @Nullable LeaseFsInputStream input;
+    private @Nullable FileCopy copy;
     private ByteBuffer storedBytes;
     private long storedOffset;
 
@@ -27,6 +28,12 @@ final class OpenFile {
         this.storedBytes = firstBytes;
     }
 
+    /** Takes ownership of {@code copy}, which has the whole content. */
+    OpenFile(Node node, FileCopy copy) {
+        this(node, null, ByteBuffer.allocate(0));
+        this.copy = copy;
+    }
+
     LeaseFsInputStream getStream() {
         return requireNonNull(input);
     }
@@ -35,10 +42,17 @@ final class OpenFile {
         if (input != null) {
             input.close();
         }
+        if (copy != null) {
+            copy.deleteCopy();
+        }
     }
 
     /** Fills {@code target} from {@code offset} on. The range must end within the stream's known length. */
     void readBytes(long offset, ByteBuffer target) throws IOException {
+        if (copy != null) {
+            copy.readBytes(offset, target);
+            return;
+        }
         if (offset >= storedOffset && offset + target.remaining() <= storedOffset + storedBytes.limit()) {
             target.put(storedBytes.slice((int) (offset - storedOffset), target.remaining()));
             return;

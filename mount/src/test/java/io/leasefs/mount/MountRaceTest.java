@@ -6,13 +6,14 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leasefs.chunkserver.ChunkServerNode;
 import io.leasefs.client.ClientConfig;
 import io.leasefs.client.CreateOptions;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.LeaseFsOutputStream;
+import io.leasefs.mount.fuse.ErrnoException;
 import io.leasefs.mount.fuse.FuseOperations;
 import io.leasefs.mount.fuse.FuseSession;
 import io.leasefs.protocol.FilePath;
@@ -41,7 +42,10 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -53,6 +57,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MountRaceTest {
     private static final int SEEK_END = 2;
     private static final int O_WRONLY = 1;
+
+    /** Gives more than 1 MiB. */
+    private static final int LARGE_MANIFEST_LINE_COUNT = 150_000;
 
     /** By the name of an operation: what runs once, before its next reply. */
     private final Map<String, Executable> hooks = new ConcurrentHashMap<>();
@@ -264,32 +271,68 @@ class MountRaceTest {
     }
 
     @Test
-    @ExpectedFailure("on the mount, a descriptor cannot read a replaced manifest beyond its first 1 MiB")
     void descriptorKeepsLargeManifestThatAnUploadReplaces() throws Exception {
-        int byteCount = 3 << 19;
-        uploadManifest("a".repeat(byteCount));
+        String content = createManifest(1, LARGE_MANIFEST_LINE_COUNT);
+        uploadManifest(content);
 
         try (InputStream input = Files.newInputStream(mount.resolve("stream.m3u8"))) {
             uploadManifest("second");
             cluster.getChunkServers().forEach(ChunkServerNode::close);
 
-            assertThatCode(() -> assertThat(input.readAllBytes().length).isEqualTo(byteCount))
-                    .doesNotThrowAnyException();
+            assertThat(Arrays.mismatch(input.readAllBytes(), content.getBytes(UTF_8)))
+                    .isEqualTo(-1);
         }
     }
 
-    @Test
-    void openSucceedsIfManifestIsReplacedAfterEveryLookup() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {1, LARGE_MANIFEST_LINE_COUNT})
+    void openSucceedsIfManifestIsReplacedAfterEveryLookup(int lineCount) throws Exception {
         var version = new AtomicInteger(100);
-        uploadManifest(version.toString());
-        repeatedHooks.put("lookUpName", () -> uploadManifest(String.valueOf(version.incrementAndGet())));
+        uploadManifest(createManifest(version.get(), lineCount));
+        repeatedHooks.put("lookUpName", () -> uploadManifest(createManifest(version.incrementAndGet(), lineCount)));
 
         for (int openCount = 0; openCount < 3; openCount++) {
             try (InputStream input = Files.newInputStream(mount.resolve("stream.m3u8"))) {
                 // The last lookup of the open preceded the last upload.
-                assertThat(input.readAllBytes()).asString(UTF_8).isEqualTo(String.valueOf(version.get() - 1));
+                byte[] expectedBytes =
+                        createManifest(version.get() - 1, lineCount).getBytes(UTF_8);
+                assertThat(Arrays.mismatch(input.readAllBytes(), expectedBytes)).isEqualTo(-1);
             }
         }
+    }
+
+    @Test
+    void lookupEndsIfManifestIsReplacedBeforeEveryRequest() throws Exception {
+        uploadManifest("first");
+        var isReplacing = new AtomicBoolean();
+        Path configFile = cluster.writeClientConfigFile();
+        String address = ClientConfig.load(configFile).metadataAddresses().getFirst();
+        try (var proxy = new RequestProxy(address, () -> {
+            if (isReplacing.get()) {
+                uploadManifest("later");
+            }
+        })) {
+            Files.writeString(configFile, Files.readString(configFile).replace(address, proxy.getAddress()));
+            try (LeaseFsClient proxiedClient = LeaseFsClient.connect(ClientConfig.load(configFile))) {
+                var fileSystem = new ClusterFileSystem(proxiedClient, FilePath.ROOT, Long.MAX_VALUE, false);
+                long nodeId = fileSystem
+                        .lookUpName(FuseOperations.ROOT_NODE_ID, "stream.m3u8")
+                        .nodeId();
+                isReplacing.set(true);
+                assertThatThrownBy(() -> fileSystem.openFile(nodeId, null)).isInstanceOf(ErrnoException.class);
+
+                var lookup = new FutureTask<>(() -> fileSystem.lookUpName(FuseOperations.ROOT_NODE_ID, "stream.m3u8"));
+                Thread.ofPlatform().start(lookup);
+
+                assertThat(lookup.get(60, TimeUnit.SECONDS).length()).isEqualTo(5);
+            }
+        }
+    }
+
+    private static String createManifest(int version, int lineCount) {
+        return IntStream.range(0, lineCount)
+                .mapToObj(index -> version + "-" + index + ".ts\n")
+                .collect(Collectors.joining());
     }
 
     private void uploadManifest(String content) throws IOException {
