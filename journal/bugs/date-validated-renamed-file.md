@@ -13,6 +13,4 @@
 - **Test:** `PathChangeTimeTest`. In `ManifestDateTest`: `dateDoesNotResumeRenamedFile`, `olderRenamedFileCountsAsModified`,
   `dateDoesNotPermitDeletionOfRenamedFile`, `dateDoesNotPermitRangeOfOlderRenamedFile`, `renameOfDirectoryCountsAsModification` and
   `dateAfterLastChangePermitsRange`. Two assertions that expected 206 for `If-Range` with a date, there and in `ConditionalRequestTest`, now expect 200.
-- **Still open:** A replacement with the same second has the same date (`renamedFileOfSameSecondCountsAsModified`, an expected failure). RFC 9110
-  (8.8.2.2) makes dates weak for this reason. Both requests are identical, so the answers can differ only if `Last-Modified` is the change time. That was
-  rejected without a trial: it would hide the times that copy tools preserve, and the rename of a directory would date all its recordings anew.
+- **Later:** A replacement with the same second still had the same date. [`Last-Modified` now includes the change time](two-contents-shared-a-date.md).

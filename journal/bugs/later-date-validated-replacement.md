@@ -12,11 +12,4 @@ so it can precede a date that the gateway has sent for an earlier file.
 
 **Test.** `ManifestDateTest.dateAheadOfLeaderDoesNotValidateReplacement`.
 
-**Still open.** A later date is ambiguous: it is either the client's own time, or the `Last-Modified` of an earlier file at the path. To tell them apart, each change
-time must exceed every date that was ever sent. A cluster-wide maximum of all modification times would do so, but it changes how every logged edit is applied,
-and one `setTimes` far in the future would make all later files count as modified until then. A maximum per path needs a record of each deleted name. Neither was tried.
-
-| Expected failure in `ManifestDateTest` | What it shows |
-|---|---|
-| `dateAfterLastChangeValidatesFile` | the cost above |
-| `dateAheadOfLeaderDoesNotPermitDeletionOfReplacement` | `If-Unmodified-Since` still accepts such a date, as in all releases. Accepting only the exact date would refuse every request that states the client's own time with 412 |
+`If-Unmodified-Since` had the same mistake in all releases. [Its fix](two-contents-shared-a-date.md) also describes what is still open.

@@ -17,6 +17,4 @@ manifest's `Last-Modified` is one second later than before, so a date from befor
 
 **Test.** `ManifestDateTest`.
 
-**Still open.** S3's date of any other file validates a file that was deleted and created again in the same second
-(`dateFromS3DoesNotValidateRecreatedFile`, an expected failure). The same rule would refuse every download that resumes by date. Not tried:
-delaying S3 responses until the second has ended, which costs up to 1 s per read or listing of a new file.
+**Later.** S3's date of any other file still validated a file that was created again in the same second. [One rule for all files](two-contents-shared-a-date.md) has replaced this fix.

@@ -3,6 +3,7 @@ package io.leasefs.client;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.leasefs.client.BlockingCalls.waitForResult;
 
+import io.leasefs.client.read.PathTimes;
 import io.leasefs.client.read.ReaderGroup;
 import io.leasefs.protocol.wire.DirectoryPage;
 import io.leasefs.protocol.wire.InodeStatus;
@@ -55,14 +56,16 @@ public final class InodeClient {
         return waitForResult(client.listLoggedPage(path, startAfterName, maxEntryCount));
     }
 
-    /**
-     * Returns the time since which {@code path} has named the file with {@code fileId}, and no edit has set its modification
-     * time. It is 0 if that is unknown, and {@link Long#MAX_VALUE} if the path names another file.
-     */
-    public long getPathChangeTimeMillis(String path, long fileId) throws IOException {
+    /** Asks the leader. The change time is {@link Long#MAX_VALUE} if {@code path} names another file than {@code fileId}. */
+    public PathTimes readPathTimes(String path, long fileId) throws IOException {
         InodeStatus status =
                 callLeader(MetadataRequest.newBuilder().setStatPath(path)).getStatus();
-        return status.getInodeId() == fileId ? status.getPathChangeTimeMillis() : Long.MAX_VALUE;
+        return status.getInodeId() == fileId ? PathTimes.fromStatus(status) : new PathTimes(Long.MAX_VALUE, 0);
+    }
+
+    /** Returns the times at the open of {@code input}, which are unknown unless it was opened by its path. */
+    public PathTimes getPathTimes(LeaseFsInputStream input) {
+        return input.getReader().getPathTimes();
     }
 
     /** Returns the status of a file with its visible length. */

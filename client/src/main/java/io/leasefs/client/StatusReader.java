@@ -164,6 +164,7 @@ record StatusReader(MetadataClient metadata, Supplier<ReaderGroup> readerGroups,
         return status.inode()
                         .equals(loggedStatus.toBuilder()
                                 .clearPathChangeTimeMillis()
+                                .clearLeaderTimeMillis()
                                 .build())
                 ? result
                 : readerGroups

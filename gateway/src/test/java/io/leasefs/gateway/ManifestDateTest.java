@@ -7,17 +7,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leasefs.testkit.Conditions;
 import io.leasefs.testkit.ExpectedFailure;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.eclipse.jetty.http.DateGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Versions of a manifest can share the second of their modification times, so that second validates none of them. */
+/** Versions of a manifest, and other files at one path, can share a modification time. The date of one must validate no other. */
 class ManifestDateTest extends EmbeddedGatewayTestCase {
     private static final String S3_API = "S3";
     private static final long OLD_TIME_MILLIS =
@@ -64,9 +67,10 @@ class ManifestDateTest extends EmbeddedGatewayTestCase {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"", "?follow", "?indexed"})
-    void dateOfOldManifestValidatesIt(String readForm) throws Exception {
-        putManifest("version 1", OLD_TIME_MILLIS);
+    @ValueSource(strings = {S3_API, "", "?follow", "?indexed"})
+    void dateOfRenamedFileValidatesIt(String readForm) throws Exception {
+        replaceFileByRename(OLD_TIME_MILLIS);
+        waitForFinalDate();
         String date = getHeader(gateway.sendRequest(createRead(readForm)), "Last-Modified");
 
         assertThat(getStatusCode(createRead(readForm).header("If-Modified-Since", date)))
@@ -84,25 +88,56 @@ class ManifestDateTest extends EmbeddedGatewayTestCase {
         for (long timeMillis : new long[] {System.currentTimeMillis(), OLD_TIME_MILLIS + 999}) {
             putManifest("version 1", timeMillis);
 
-            assertThat(gateway.sendRequest(createRead(S3_API)).headers().allValues("Last-Modified"))
-                    .containsExactly(DateGenerator.formatDate(timeMillis));
+            var response = gateway.sendRequest(createRead(S3_API));
+            assertThat(response.headers().allValues("Last-Modified")).hasSize(1);
+            assertThat(getHeader(response, "x-amz-meta-mtime")).isEqualTo(Long.toString(timeMillis / 1000));
         }
+    }
+
+    @Test
+    void dateOfUnmovedFileIsItsModificationTime() throws Exception {
+        path += ".bin";
+        gateway.putFile(path, "version 1".getBytes(UTF_8));
+
+        assertThat(waitForFinalDate())
+                .isEqualTo(
+                        DateGenerator.formatDate(gateway.client.getStatus(path).modificationTimeMillis()))
+                .isEqualTo(getHeader(gateway.sendRequest(createRead(S3_API)), "Last-Modified"));
     }
 
     /** Repeats the sequence, because the two files of one attempt can be written in different seconds. */
     @Test
-    @ExpectedFailure("S3's date of a file that is not a manifest validates a replacement from the same second")
     void dateFromS3DoesNotValidateRecreatedFile() throws Exception {
+        var datesByPath = new HashMap<String, String>();
         for (int attempt = 0; attempt < 20; attempt++) {
-            path = "/bucket/recreated-%d.bin".formatted(attempt);
+            path = "/bucket/recreated-%d-%d.bin".formatted(pathCount, attempt);
             gateway.putFile(path, "version 1".getBytes(UTF_8));
             String date = getHeader(gateway.sendRequest(createRead(S3_API)), "Last-Modified");
             gateway.client.deletePath(path, false);
             gateway.putFile(path, "VERSION 2".getBytes(UTF_8));
 
-            assertThat(getStatusCode(createRangeRead(S3_API).header("If-Unmodified-Since", date)))
-                    .isNotEqualTo(206);
+            assertModifiedSince(date);
+            datesByPath.put(path, date);
         }
+        waitForFinalDate();
+        for (var entry : datesByPath.entrySet()) {
+            path = entry.getKey();
+            assertModifiedSince(entry.getValue());
+        }
+    }
+
+    @Test
+    void dateFromS3OfLiveFileDoesNotValidateItsLaterContent() throws Exception {
+        path += ".bin";
+        gateway.putFile(path, "version 1".getBytes(UTF_8));
+        String date;
+        try (OutputStream output = gateway.client.appendFile(path)) {
+            date = getHeader(gateway.sendRequest(createRead(S3_API)), "Last-Modified");
+            output.write(1);
+        }
+        waitForFinalDate();
+
+        assertModifiedSince(date);
     }
 
     @ParameterizedTest
@@ -124,12 +159,19 @@ class ManifestDateTest extends EmbeddedGatewayTestCase {
     }
 
     @Test
-    @ExpectedFailure("a date misses a rename that replaces a file with one of the same second")
     void renamedFileOfSameSecondCountsAsModified() throws Exception {
-        String date = replaceFileByRename(OLD_TIME_MILLIS);
+        path += ".bin";
+        for (String name : List.of(path, path + ".new")) {
+            gateway.putFile(name, name.getBytes(UTF_8));
+            gateway.client.setModificationTime(name, OLD_TIME_MILLIS);
+        }
+        String date = waitForFinalDate();
+        gateway.client.renamePath(path + ".new", path, true);
 
-        assertThat(getStatusCode(createRead("").header("If-Modified-Since", date)))
-                .isEqualTo(200);
+        assertModifiedSince(date);
+        waitForFinalDate();
+        assertModifiedSince(date);
+        assertModifiedSince(DateGenerator.formatDate(OLD_TIME_MILLIS));
     }
 
     @Test
@@ -172,7 +214,6 @@ class ManifestDateTest extends EmbeddedGatewayTestCase {
     }
 
     @Test
-    @ExpectedFailure("If-Unmodified-Since misses a replacement if the date is ahead of the leader's clock")
     void dateAheadOfLeaderDoesNotPermitDeletionOfReplacement() throws Exception {
         String date = replaceFileWithFutureTime();
 
@@ -204,7 +245,24 @@ class ManifestDateTest extends EmbeddedGatewayTestCase {
                 .isEqualTo(412);
     }
 
-    /** Returns the date of the replaced file, whose modification time is {@link #OLD_TIME_MILLIS}. */
+    private void assertModifiedSince(String date) throws Exception {
+        assertThat(getStatusCode(createRead(S3_API).header("If-Modified-Since", date)))
+                .isEqualTo(200);
+        assertThat(getStatusCode(createRangeRead(S3_API).header("If-Unmodified-Since", date)))
+                .isEqualTo(412);
+    }
+
+    private String waitForFinalDate() throws Exception {
+        Conditions.waitUntil(
+                "the file has a date",
+                () -> gateway.getPath(path)
+                        .headers()
+                        .firstValue("Last-Modified")
+                        .isPresent());
+        return getHeader(gateway.getPath(path), "Last-Modified");
+    }
+
+    /** Returns the modification time of the replaced file, which is {@link #OLD_TIME_MILLIS}. */
     private String replaceFileByRename(long replacementTimeMillis) throws Exception {
         path += ".bin";
         String sourcePath = path + ".new";
@@ -212,12 +270,11 @@ class ManifestDateTest extends EmbeddedGatewayTestCase {
         gateway.client.setModificationTime(path, OLD_TIME_MILLIS);
         gateway.putFile(sourcePath, "VERSION 2".getBytes(UTF_8));
         gateway.client.setModificationTime(sourcePath, replacementTimeMillis);
-        String date = getHeader(gateway.getPath(path), "Last-Modified");
         gateway.client.renamePath(sourcePath, path, true);
-        return date;
+        return DateGenerator.formatDate(OLD_TIME_MILLIS);
     }
 
-    /** Returns the date that S3 sent for the replaced file, which is one hour ahead of the leader's clock. */
+    /** Returns the date that S3 sent for the replaced file, whose modification time is one hour ahead of the leader's clock. */
     private String replaceFileWithFutureTime() throws Exception {
         path += ".bin";
         gateway.putFile(path, "version 1".getBytes(UTF_8));

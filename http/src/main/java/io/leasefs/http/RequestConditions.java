@@ -24,6 +24,11 @@ public record RequestConditions(HttpExchange exchange) {
                 .anyMatch(name -> !exchange.getHeaderList(name).isEmpty());
     }
 
+    /** Returns whether {@link #checkEdit} may compare a date. */
+    public boolean hasDateCondition() {
+        return parseDate(IF_UNMODIFIED_SINCE) != null;
+    }
+
     /** Returns whether {@code If-Match} lists {@code entityTag} itself. */
     public boolean requiresEntityTag(String entityTag) {
         return listEntityTags(IF_MATCH).contains(entityTag);
@@ -49,19 +54,19 @@ public record RequestConditions(HttpExchange exchange) {
         if (!current.entityTag().isEmpty()) {
             exchange.setHeader("ETag", current.entityTag());
         }
-        Instant modificationTime = current.modificationTime();
-        if (modificationTime != null && current.hasStrongDate()) {
-            exchange.setHeaderIfAbsent("Last-Modified", DateGenerator.formatDate(modificationTime));
+        ModificationDate date = current.date();
+        if (date != null && date.isFinal()) {
+            exchange.setHeaderIfAbsent("Last-Modified", DateGenerator.formatDate(date.getRequiredDate()));
         }
     }
 
     /** Like {@link #setValidators}, and returns true after sending status 304. */
     public boolean trySendNotModified(Validators current) throws IOException {
         setValidators(current);
-        // Only the exact date matches. A later one may be that of a replaced file, because clocks and set times can
+        // Only the exact date matches. A later one may be that of a replaced file, because the leader's clock can
         // decrease.
         boolean isNotModified = exchange.getHeaderList(IF_NONE_MATCH).isEmpty()
-                ? current.hasStrongDate() && hasDate(current, parseDate("If-Modified-Since"))
+                ? hasDate(current, parseDate("If-Modified-Since"))
                 : hasExcludedEntityTag(current);
         if (isNotModified) {
             exchange.sendNotModified();
@@ -70,8 +75,8 @@ public record RequestConditions(HttpExchange exchange) {
     }
 
     /**
-     * Returns whether {@code If-Range} permits a partial response. A date never does. It is not a strong validator, because a
-     * rename can replace a file with another one of the same date.
+     * Returns whether {@code If-Range} permits a partial response. A date never does. It is not a strong validator, because it
+     * depends on the leaders' clocks.
      */
     public boolean permitsRange(Validators current) {
         String value = exchange.getHeader("If-Range");
@@ -96,22 +101,12 @@ public record RequestConditions(HttpExchange exchange) {
                 || tags.contains("W/" + current.entityTag());
     }
 
-    /**
-     * Compares whole seconds. The modification time itself matches, because it is the date that responses carry. A later date
-     * may be that of a file which this one has replaced, so it must also follow the change of the path.
-     */
-    private static boolean isModifiedSince(Validators current, @Nullable Instant date) throws IOException {
-        Instant modificationTime = current.modificationTime();
-        if (date == null || modificationTime == null || hasDate(current, date)) {
-            return false;
-        }
-        return modificationTime.isAfter(date)
-                || current.changeTimeSource().getChangeTimeMillis() >= date.toEpochMilli();
+    private static boolean isModifiedSince(Validators current, @Nullable Instant date) {
+        return date != null && current.date() != null && !current.date().isUnmodifiedSince(date);
     }
 
     private static boolean hasDate(Validators current, @Nullable Instant date) {
-        Instant modificationTime = current.modificationTime();
-        return date != null && modificationTime != null && date.getEpochSecond() == modificationTime.getEpochSecond();
+        return date != null && current.date() != null && current.date().isIdentifiedBy(date);
     }
 
     /** Returns null if the header is missing or invalid. */

@@ -81,6 +81,11 @@ public final class AsyncReader {
         return layout.getModificationTimeMillis();
     }
 
+    /** Returns the times at the open, which are unknown unless it was by path. */
+    public PathTimes getPathTimes() {
+        return layout.getPathTimes();
+    }
+
     /** Returns the visible length, which includes every flush that completed before this call. */
     public CompletableFuture<Long> refreshLength() {
         return refreshLength(group.getOperationTimeout(), FileObserver.Observation::isExact);

@@ -32,6 +32,7 @@ final class FileLayout {
     private volatile boolean hasStatusChanged;
     private volatile boolean isFileOpen;
     private volatile long modificationTimeMillis;
+    private volatile PathTimes pathTimes = PathTimes.UNKNOWN;
 
     /** Returns the grant of the latest chunk list. */
     AccessGrant getGrant() {
@@ -65,10 +66,15 @@ final class FileLayout {
         return modificationTimeMillis;
     }
 
+    PathTimes getPathTimes() {
+        return pathTimes;
+    }
+
     /** Adds what an observation shows, up to {@code provenLength}. */
     void addObservation(ChunkList list, Collection<OpenChunkWatch> watches, long provenLength) {
         if (firstLoggedLength < 0) {
             firstLoggedLength = list.getStatus().getLength();
+            pathTimes = PathTimes.fromStatus(list.getStatus());
         } else if (isFileOpen != list.getStatus().getIsOpen()
                 || modificationTimeMillis != list.getStatus().getModificationTimeMillis()) {
             hasStatusChanged = true;

@@ -184,15 +184,20 @@ public final class S3Handler {
         try {
             downloads.sendCurrentFile(exchange, client, path, servesPrefixes, input -> {
                 exchange.setHeader("Cache-Control", "private, no-cache");
+                var target = new RequestedPath(client, path);
                 // S3 clients require Last-Modified, also for a file that may still change within this second.
-                // It must equal the time in a listing, so it takes precedence over the date of the validators.
-                exchange.setHeader("Last-Modified", DateGenerator.formatDate(input.getModificationTimeMillis()));
+                exchange.setHeader(
+                        "Last-Modified",
+                        DateGenerator.formatDate(
+                                target.getModificationDate(input).getRequiredDate()));
+                // rclone prefers this time, which equals that of a listing.
+                exchange.setHeader("x-amz-meta-mtime", Long.toString(input.getModificationTimeMillis() / 1000));
                 HEADERS_BY_PARAMETER.forEach((name, header) -> {
                     if (parameters.containsKey(name)) {
                         exchange.setHeader(header, encodeHeaderValue(parameters.get(name)));
                     }
                 });
-                RangeSender.sendFile(exchange, new RequestedPath(client, path), input);
+                RangeSender.sendFile(exchange, target, input);
             });
         } catch (LeaseFsException error) {
             throw error.getCode() == ErrorCode.IS_DIRECTORY || error.getCode() == ErrorCode.NOT_DIRECTORY

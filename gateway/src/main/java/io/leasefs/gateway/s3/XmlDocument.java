@@ -73,7 +73,7 @@ final class XmlDocument {
         return closeElement();
     }
 
-    /** Adds a time in whole seconds, so that it equals the object's {@code Last-Modified}. */
+    /** Adds a time in whole seconds, as the headers of an object have it. */
     @CanIgnoreReturnValue
     XmlDocument addTime(String name, long timeMillis) {
         return addElement(name, TIME_FORMAT.format(Instant.ofEpochMilli(timeMillis)));

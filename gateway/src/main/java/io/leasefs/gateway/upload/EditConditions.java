@@ -3,8 +3,10 @@ package io.leasefs.gateway.upload;
 import io.leasefs.client.FileStatus;
 import io.leasefs.client.InodeClient;
 import io.leasefs.client.LeaseFsClient;
+import io.leasefs.client.read.PathTimes;
 import io.leasefs.http.HttpExchange;
 import io.leasefs.http.HttpStatusException;
+import io.leasefs.http.ModificationDate;
 import io.leasefs.http.RequestConditions;
 import io.leasefs.http.Validators;
 import io.leasefs.protocol.error.AlreadyExistsException;
@@ -80,17 +82,25 @@ public final class EditConditions {
         }
     }
 
-    private static Precondition evaluateConditions(
-            RequestConditions conditions, LeaseFsClient client, FileStatus status) throws IOException {
-        Validators validators = status.isDirectory()
-                ? Validators.NONE
-                : Validators.forFile(
+    private static Validators readValidators(RequestConditions conditions, LeaseFsClient client, FileStatus status)
+            throws IOException {
+        PathTimes times = conditions.hasDateCondition()
+                ? new InodeClient(client).readPathTimes(status.path(), status.inodeId())
+                : PathTimes.UNKNOWN;
+        return Validators.forFile(
+                status.inodeId(),
+                status.length(),
+                ModificationDate.fromTimes(
                         status.path(),
-                        status.inodeId(),
-                        status.length(),
                         status.isOpen(),
                         status.modificationTimeMillis(),
-                        () -> new InodeClient(client).getPathChangeTimeMillis(status.path(), status.inodeId()));
+                        times.changeTimeMillis(),
+                        times.leaderTimeMillis()));
+    }
+
+    private static Precondition evaluateConditions(
+            RequestConditions conditions, LeaseFsClient client, FileStatus status) throws IOException {
+        Validators validators = status.isDirectory() ? Validators.NONE : readValidators(conditions, client, status);
         conditions.checkEdit(validators);
         // A flush changes the entity tag of an open file without involving the leader, so the leader cannot check that
         // tag.

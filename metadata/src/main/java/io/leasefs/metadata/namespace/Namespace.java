@@ -203,10 +203,10 @@ public final class Namespace {
         return ancestor.id() == Inode.ROOT_ID ? "/" + String.join("/", names) : "unlinked inode " + inode.id();
     }
 
-    /** Returns the latest change time of {@code file}, which must have a path, and its ancestors, or 0 if it is unknown. */
+    /** Returns the latest change time of {@code file}, which must have a path, and its ancestors, or 0 if none has one. */
     public long getPathChangeTimeMillis(FileInode file) {
         long timeMillis = file.changeTimeMillis();
-        for (long id = file.parentId(); id > 0 && timeMillis > 0; ) {
+        for (long id = file.parentId(); id > 0; ) {
             DirectoryInode directory = getDirectory(id);
             timeMillis = Math.max(timeMillis, directory.changeTimeMillis());
             id = directory.parentId();

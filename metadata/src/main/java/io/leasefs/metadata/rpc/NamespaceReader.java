@@ -50,12 +50,7 @@ final class NamespaceReader {
 
     InodeStatus getStatus(String path) throws LeaseFsException {
         Inode inode = namespace.resolvePath(FilePath.parse(path));
-        InodeStatus status = describeInode(inode, false);
-        return inode instanceof FileInode file
-                ? status.toBuilder()
-                        .setPathChangeTimeMillis(namespace.getPathChangeTimeMillis(file))
-                        .build()
-                : status;
+        return inode instanceof FileInode file ? describeFileAtPath(file) : describeInode(inode, false);
     }
 
     InodeStatus getEntryStatus(StatEntry request) throws LeaseFsException {
@@ -90,8 +85,9 @@ final class NamespaceReader {
     ChunkList listChunks(ListChunks request) throws LeaseFsException {
         FileInode file = resolveFile(request);
         SealedExtents extents = file.extents();
-        ChunkList.Builder list =
-                ChunkList.newBuilder().setStatus(describeInode(file, false)).setSealedLength(extents.getLength());
+        ChunkList.Builder list = ChunkList.newBuilder()
+                .setStatus(request.hasFileId() ? describeInode(file, false) : describeFileAtPath(file))
+                .setSealedLength(extents.getLength());
         if (request.getLengthEpoch() != 0) {
             list.setLengthAtEpoch(extents.getLengthAtEpoch(request.getLengthEpoch()));
         }
@@ -161,6 +157,13 @@ final class NamespaceReader {
         return file.isRestored()
                 ? ((state.getIdAllocator().getPreviousGeneration() + 1L) << ChunkVersions.GENERATION_SHIFT) - 1
                 : file.epoch() - 1;
+    }
+
+    private InodeStatus describeFileAtPath(FileInode file) {
+        return describeInode(file, false).toBuilder()
+                .setPathChangeTimeMillis(namespace.getPathChangeTimeMillis(file))
+                .setLeaderTimeMillis(storage.getWallClockMillis())
+                .build();
     }
 
     private InodeStatus describeInode(Inode inode, boolean includeHealth) {

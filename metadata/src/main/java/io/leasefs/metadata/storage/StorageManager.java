@@ -144,6 +144,10 @@ public final class StorageManager {
         return leader;
     }
 
+    public long getWallClockMillis() {
+        return loop.getWallClockMillis();
+    }
+
     public LocationReader getLocationReader() {
         return locationReader;
     }

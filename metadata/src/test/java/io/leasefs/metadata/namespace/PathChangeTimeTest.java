@@ -21,9 +21,10 @@ class PathChangeTimeTest {
     void isUnknownForFileThatWasNamedBeforeVersion6() throws IOException {
         driver.createFile("/a/file", 0);
         driver.setFormatVersion(LogFormat.VERSION_6);
-        renamePath("/a", "/b");
+        assertThat(getChangeTime("/a/file")).isZero();
 
-        assertThat(getChangeTime("/b/file")).isZero();
+        renamePath("/a", "/b");
+        assertChangedByLastEdit("/b/file");
     }
 
     @Test
