@@ -1,9 +1,6 @@
 package io.leasefs.gateway.s3;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.collect.ImmutableSet;
-import com.google.common.io.BaseEncoding;
 import com.google.common.primitives.Longs;
 import io.leasefs.client.FileStatus;
 import io.leasefs.client.LeaseFsClient;
@@ -54,11 +51,7 @@ record ObjectListing(LeaseFsClient client, String bucket, Map<String, String> pa
         addParameter(xml, "StartAfter", "start-after");
         addParameter(xml, "ContinuationToken", "continuation-token");
         if (isTruncated && isVersion2()) {
-            xml.addElement(
-                    "NextContinuationToken",
-                    BaseEncoding.base64Url()
-                            .omitPadding()
-                            .encode(getKey(entries.getLast()).getBytes(UTF_8)));
+            xml.addElement("NextContinuationToken", ContinuationTokens.encodeToken(getKey(entries.getLast())));
         } else if (isTruncated) {
             xml.addKey("NextMarker", encodeKey(getKey(entries.getLast())));
         }
@@ -123,13 +116,9 @@ record ObjectListing(LeaseFsClient client, String bucket, Map<String, String> pa
 
     private String parseStartAfterKey() throws S3Exception {
         String token = getParameter("continuation-token");
-        try {
-            return token.isEmpty()
-                    ? getParameter(isVersion2() ? "start-after" : "marker")
-                    : new String(BaseEncoding.base64Url().decode(token), UTF_8);
-        } catch (IllegalArgumentException _) {
-            throw S3Exception.createInvalidArgument("continuation-token is not one that a listing returned");
-        }
+        return token.isEmpty()
+                ? getParameter(isVersion2() ? "start-after" : "marker")
+                : ContinuationTokens.decodeToken(token);
     }
 
     private void addParameter(XmlDocument xml, String elementName, String parameterName) {

@@ -6,7 +6,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
+import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.leasefs.client.FileStatus;
 import io.leasefs.client.InodeClient;
@@ -42,6 +44,10 @@ public final class S3Handler {
 
     private static final Set<String> OBJECT_PARAMETER_NAMES = Sets.union(
             HEADERS_BY_PARAMETER.keySet(), Set.of(SignatureParser.VERSION_2_KEY_PARAMETER, "Expires", "Signature"));
+
+    /** Every bucket is in every region. */
+    private static final Set<String> BUCKET_LIST_PARAMETER_NAMES =
+            Set.of("max-buckets", "continuation-token", "prefix", "bucket-region");
 
     private final LeaseFsClient sharedClient;
     private final RequestAdmission admission;
@@ -87,8 +93,8 @@ public final class S3Handler {
         List<String> parts = Splitter.on('/').limit(3).splitToList(path);
         String bucket = parts.size() > 1 ? parts.get(1) : "";
         if (path.equals("/")) {
-            checkParameters(parameters, Set.of());
-            listBuckets(sharedClient.redeemS3Signature(signature)).sendDocument(exchange);
+            checkParameters(parameters, BUCKET_LIST_PARAMETER_NAMES);
+            listBuckets(sharedClient.redeemS3Signature(signature), parameters).sendDocument(exchange);
         } else if (parts.size() < 3 || parts.get(2).isEmpty()) {
             checkParameters(parameters, exchange.isHeadRequest() ? Set.of() : ObjectListing.PARAMETER_NAMES);
             sendBucket(exchange, signature, bucket, parameters);
@@ -109,9 +115,18 @@ public final class S3Handler {
         }
     }
 
-    private XmlDocument listBuckets(RedeemedAccess access) throws IOException {
+    private XmlDocument listBuckets(RedeemedAccess access, Map<String, String> parameters) throws IOException {
+        Integer maxCount = parameters.containsKey("max-buckets")
+                ? Ints.tryParse(parameters.get("max-buckets"))
+                : Integer.valueOf(Integer.MAX_VALUE);
+        if (maxCount == null || maxCount < 1) {
+            throw S3Exception.createInvalidArgument("max-buckets must be an integer of at least 1");
+        }
+        String prefix = parameters.getOrDefault("prefix", "");
+        String startAfterName = ContinuationTokens.decodeToken(parameters.getOrDefault("continuation-token", ""));
         var timesByName = new TreeMap<String, Long>();
-        if (access.getBucketNamesList().contains("")) {
+        // A prefix with a slash matches no bucket, and its signature does not cover the root.
+        if (access.getBucketNamesList().contains("") && !prefix.contains("/")) {
             for (FileStatus entry : createClient(access).listDirectory("/")) {
                 if (entry.isDirectory()) {
                     timesByName.put(entry.getName(), entry.modificationTimeMillis());
@@ -120,16 +135,24 @@ public final class S3Handler {
         } else {
             access.getBucketNamesList().forEach(name -> timesByName.put(name, 0L));
         }
-        timesByName.keySet().removeIf(XmlDocument.NONCHARACTERS::matchesAnyOf);
+        List<String> names = timesByName.tailMap(startAfterName, false).keySet().stream()
+                .filter(name -> name.startsWith(prefix) && XmlDocument.NONCHARACTERS.matchesNoneOf(name))
+                .toList();
         var xml = new XmlDocument("ListAllMyBucketsResult", true)
                 .openElement("Owner")
                 .addElement("ID", "leasefs")
                 .closeElement()
                 .openElement("Buckets");
-        timesByName.forEach((name, timeMillis) -> xml.openElement("Bucket")
-                .addElement("Name", name)
-                .addTime("CreationDate", timeMillis)
-                .closeElement());
+        for (String name : Iterables.limit(names, maxCount)) {
+            xml.openElement("Bucket")
+                    .addElement("Name", name)
+                    .addTime("CreationDate", timesByName.getOrDefault(name, 0L))
+                    .closeElement();
+        }
+        xml.closeElement();
+        if (names.size() > maxCount) {
+            xml.addElement("ContinuationToken", ContinuationTokens.encodeToken(names.get(maxCount - 1)));
+        }
         return xml;
     }
 
