@@ -25,7 +25,7 @@ A lookup of a live file on the mount takes one more request to the leader.
 
 - If the entries change in every round, the last round is returned, and a length can be newer or older than the names. A file that is
   moved in during the last round and deleted before its length is known has its logged length.
-- The lengths of two growing files are from different moments of the call. An entry that is created and deleted within one round goes unnoticed.
+- If some file grows in each of three rounds, [the lengths are from different moments](listing-lengths-from-different-moments.md). An entry that is created and deleted within one round goes unnoticed.
 
 A flush involves only its pipeline, and no server records when it happened relative to an edit or to another file's flush. A reader can thus prove
 that all values held at one moment only by reading each twice without a change, and continuous writers prevent that forever. The alternatives are a listing that fails in every

@@ -2,6 +2,7 @@ package io.leasefs.client;
 
 import static io.leasefs.client.BlockingCalls.waitForResult;
 
+import com.google.common.annotations.VisibleForTesting;
 import io.leasefs.client.read.ReaderGroup;
 import io.leasefs.protocol.config.Units;
 import io.leasefs.protocol.error.LeaseFsException;
@@ -17,11 +18,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 
 /**
  * Lists for Hadoop and S3, which cannot mark a length as a lower bound. The lengths of the open files are resolved between
  * two reads of the page. If both reads have the same entries, each length held together with them. Otherwise this repeats.
+ * It also repeats, for a few rounds, until two rounds give the same lengths, which then all held at one moment.
  */
 public final class ResolvedListing {
     /** A page that changes in every round is returned after this many rounds and {@link #MIN_REPETITION_NANOS}. */
@@ -51,11 +54,17 @@ public final class ResolvedListing {
     }
 
     private final AsyncClient client;
-    private final boolean acceptsProvenLengths;
+    private final LongFunction<CompletableFuture<InodeStatus>> statusSource;
 
     /** @param acceptsProvenLengths whether a file whose end is unknown after a second is listed with its proven length */
     public ResolvedListing(LeaseFsClient client, boolean acceptsProvenLengths) {
-        this.acceptsProvenLengths = acceptsProvenLengths;
+        this(client, fileId -> startQuery(client.getAsyncClient().pickReaderGroup(), fileId, acceptsProvenLengths));
+    }
+
+    /** @param statusSource returns the status of an open file by its id, with the length to list */
+    @VisibleForTesting
+    public ResolvedListing(LeaseFsClient client, LongFunction<CompletableFuture<InodeStatus>> statusSource) {
+        this.statusSource = statusSource;
         this.client = client.getAsyncClient();
     }
 
@@ -65,8 +74,9 @@ public final class ResolvedListing {
         long startNanos = client.getNanoTime();
         ListingPage page = source.readPage();
         Map<Long, Long> earlierLengths = Map.of();
+        ListingPage stablePage = null;
         for (int roundCount = 1; ; roundCount++) {
-            Lengths lengths = resolveLengths(page, timeout);
+            Lengths lengths = resolveLengths(page);
             if (hasUnchangedLengths(page, earlierLengths, lengths.lengthsById())) {
                 return setLengths(page, lengths.lengthsById());
             }
@@ -74,11 +84,19 @@ public final class ResolvedListing {
             Set<EntryKey> nextKeys = listKeys(nextPage);
             long elapsedNanos = client.getNanoTime() - startNanos;
             boolean isStable = page.hasMore() == nextPage.hasMore() && nextKeys.equals(listKeys(page));
-            if (isStable || (roundCount >= MIN_ROUND_COUNT && elapsedNanos >= MIN_REPETITION_NANOS)) {
+            if (isStable
+                    || (stablePage == null && roundCount >= MIN_ROUND_COUNT && elapsedNanos >= MIN_REPETITION_NANOS)) {
                 Map<Long, Long> selectedLengths = selectLengths(page, nextKeys, earlierLengths, lengths);
-                if (listOpenFiles(page).stream().allMatch(file -> selectedLengths.containsKey(file.inodeId()))) {
-                    return setLengths(page, selectedLengths);
+                List<FileStatus> openFiles = listOpenFiles(page);
+                if (openFiles.stream().allMatch(file -> selectedLengths.containsKey(file.inodeId()))) {
+                    if (!isStable || openFiles.size() == 1) {
+                        return setLengths(page, selectedLengths);
+                    }
+                    stablePage = setLengths(page, selectedLengths);
                 }
+            }
+            if (stablePage != null && (roundCount >= MIN_ROUND_COUNT || elapsedNanos >= timeout.toNanos())) {
+                return stablePage;
             }
             if (roundCount > 1 && elapsedNanos >= timeout.toNanos()) {
                 throw LeaseFsException.create(
@@ -117,12 +135,12 @@ public final class ResolvedListing {
         return lengths;
     }
 
-    private Lengths resolveLengths(ListingPage page, Duration timeout) throws IOException {
+    private Lengths resolveLengths(ListingPage page) throws IOException {
         var queriesById = new HashMap<Long, CompletableFuture<InodeStatus>>();
         var lengths = new Lengths(new HashMap<>(), new HashSet<>());
         try {
             for (FileStatus file : listOpenFiles(page)) {
-                queriesById.computeIfAbsent(file.inodeId(), fileId -> startQuery(fileId, timeout));
+                queriesById.computeIfAbsent(file.inodeId(), statusSource::apply);
             }
             for (var query : queriesById.entrySet()) {
                 try {
@@ -141,11 +159,11 @@ public final class ResolvedListing {
         }
     }
 
-    private CompletableFuture<InodeStatus> startQuery(long fileId, Duration timeout) {
-        ReaderGroup group = client.pickReaderGroup();
+    private static CompletableFuture<InodeStatus> startQuery(
+            ReaderGroup group, long fileId, boolean acceptsProvenLengths) {
         return acceptsProvenLengths
                 ? group.resolveProvenStatus(fileId).thenApply(ReaderGroup.ProvenStatus::inode)
-                : group.resolveStatus(fileId, timeout);
+                : group.resolveStatus(fileId, group.getOperationTimeout());
     }
 
     private static List<FileStatus> listOpenFiles(ListingPage page) {

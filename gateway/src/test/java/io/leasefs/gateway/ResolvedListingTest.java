@@ -9,11 +9,15 @@ import io.leasefs.client.InodeClient;
 import io.leasefs.client.LeaseFsOutputStream;
 import io.leasefs.client.ListingPage;
 import io.leasefs.client.ResolvedListing;
+import io.leasefs.protocol.wire.InodeStatus;
 import io.leasefs.testkit.ExpectedFailure;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -85,6 +89,41 @@ class ResolvedListingTest extends EmbeddedGatewayTestCase {
         });
 
         assertThat(lengths.getFirst()).isBetween(lengths.size() - 1L, (long) lengths.size());
+    }
+
+    @Test
+    void lengthsOfTwoFilesAreFromOneMoment() throws IOException {
+        assertThat(listLengthsDuringFlushes(1)).isSortedAccordingTo(Comparator.reverseOrder());
+    }
+
+    @Test
+    @ExpectedFailure("if files grow in every round of a Hadoop or S3 listing, their lengths are from different moments")
+    void lengthsOfTwoFilesThatGrowInEveryRoundAreFromOneMoment() throws IOException {
+        assertThat(listLengthsDuringFlushes(Integer.MAX_VALUE)).isSortedAccordingTo(Comparator.reverseOrder());
+    }
+
+    /** Extends "a" and then "b" between their queries in the first {@code roundCount} rounds, so "b" is never the longer one. */
+    private List<Long> listLengthsDuringFlushes(int roundCount) throws IOException {
+        LeaseFsOutputStream secondOutput = createFile("b");
+        appendByte(secondOutput);
+        var inodes = new InodeClient(gateway.client);
+        var flushCount = new AtomicInteger();
+        var listing = new ResolvedListing(gateway.client, fileId -> {
+            try {
+                FileStatus status = inodes.getFileStatus(fileId);
+                if (status.getName().equals("a") && flushCount.getAndIncrement() < roundCount) {
+                    appendByte(output);
+                    appendByte(secondOutput);
+                }
+                return CompletableFuture.completedFuture(
+                        InodeStatus.newBuilder().setLength(status.length()).build());
+            } catch (IOException error) {
+                throw new UncheckedIOException(error);
+            }
+        });
+        return listing.listPage(() -> inodes.listLoggedPage(directory, "", 0)).entries().stream()
+                .map(FileStatus::length)
+                .toList();
     }
 
     private List<Long> listLengths(Edit edit) throws IOException {
