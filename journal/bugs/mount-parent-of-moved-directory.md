@@ -6,7 +6,7 @@
 **Cause.** The kernel resolves `..` from its own directory entries without a request, and moves an entry only when a lookup finds
 the directory under another name.
 
-**Not fixed.** These were considered, and none was built:
+**Not fixed.** These were considered:
 
 - The mount cannot refuse or redirect the request. It gets only a lookup of `notes` in `/inbox`, the same as from a program that
   holds `/inbox` open.
@@ -14,9 +14,10 @@ the directory under another name.
 - The mount could poll for the new path and look it up. That only shortens the interval. It also needs a request for the path of a
   directory id, for every directory that the kernel knows, because a working directory has no handle.
 
-- With `default_permissions`, the kernel should send `getattr` for the moved directory before it resolves `..`. The mount could ask the leader for
-  the new path and look it up through its own mount point before it replies. That adds a request per path component and needs a new request to the
-  leader. The mount would also wait for itself while the kernel holds locks for the caller. It is the one design that could close the interval.
+**A failed attempt.** With the mount option `default_permissions`, the kernel sends `getattr` for the moved directory before it resolves `..`. A prototype that let
+another process look up the new path before that reply passed the test. But the option applies to every inode, so each open sends `getattr` too, and the mount cannot tell that from a `stat`.
+A `stat` must wait for the exact length of a live file, and an open must not. On real processes with paused chunk servers, an open that had taken 2.4 s failed with `EIO` after 61 s.
+Caching a file's attributes would avoid that request, and make `stat` stale. Both are worse than this bug.
 
 A `stat` of the new path corrects the entry.
 
