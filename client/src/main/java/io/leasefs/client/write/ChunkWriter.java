@@ -27,10 +27,7 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
     private static final long NEVER = Long.MAX_VALUE;
     private static final long TICK_NANOS = Duration.ofMillis(25).toNanos();
 
-    /**
-     * After a server reports NO_SPACE, the writer tries other pipelines for this long, because other servers may have
-     * space.
-     */
+    /** The leader must refuse every allocation for this long, because a server's free space drops briefly while it reclaims some. */
     private static final long NO_SPACE_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
 
     private enum Phase {
@@ -68,6 +65,11 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
 
     /** When this writer first saw that the leader is absent. */
     private long outageStartNanos = NEVER;
+
+    /** When the leader first and last answered NO_SPACE, since any other result of an attempt. */
+    private long firstRefusalNanos = NEVER;
+
+    private long lastRefusalNanos;
 
     private Phase phase = Phase.WRITING;
 
@@ -150,6 +152,7 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
     @Override
     public void onChunkLogged(WriterChunk chunk) {
         chunks.addChunk(chunk);
+        firstRefusalNanos = NEVER;
         if ((lastProblem != null && lastProblem.getCode() == ErrorCode.NO_SPACE) || window.isEmpty()) {
             lastProblem = null;
         }
@@ -159,6 +162,8 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
     public void onAttemptFailed(LeaseFsException cause) {
         LOG.debug("Stream of {} repeats a step: {}", path, cause.getMessage());
         lastProblem = cause.getFailure();
+        lastRefusalNanos = loop.getNanoTime();
+        firstRefusalNanos = isLeaderRefusal(lastProblem) ? Math.min(firstRefusalNanos, lastRefusalNanos) : NEVER;
         if (cause.getCode() == ErrorCode.NOT_ENOUGH_SERVERS) {
             // Servers that return from an outage are cold, and every writer waits for them.
             creator.queue.extendTimeouts();
@@ -294,13 +299,17 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
         if (waitNanos >= group.flushTimeout.toNanos()) {
             abort(createTimeout(activeChunk));
         } else if (lastProblem != null
-                && lastProblem.getCode() == ErrorCode.NO_SPACE
+                && isLeaderRefusal(lastProblem)
                 && activeChunk == null
-                // Only the leader, whose refusal names no server, knows whether the trash can be purged to free space.
-                && lastProblem.getSuspectStorageId() == 0
+                && firstRefusalNanos <= lastRefusalNanos - NO_SPACE_TIMEOUT_NANOS
                 && waitNanos >= NO_SPACE_TIMEOUT_NANOS) {
             abort(LeaseFsException.fromFailure(lastProblem));
         }
+    }
+
+    /** Only the leader, whose refusal names no server, knows whether the trash can be purged to free space. */
+    private static boolean isLeaderRefusal(Failure failure) {
+        return failure.getCode() == ErrorCode.NO_SPACE && failure.getSuspectStorageId() == 0;
     }
 
     private LeaseFsException createTimeout(@Nullable WriterChunk activeChunk) {

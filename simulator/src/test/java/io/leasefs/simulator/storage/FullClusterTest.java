@@ -22,11 +22,20 @@ final class FullClusterTest {
     private static final int CAPACITY_BYTES = 16 << 20;
     private static final int FLUSH_BYTES = 100_000;
 
-    @ParameterizedTest(name = "{0} store, reserve taken by another program: {1}")
-    @CsvSource({"FILE, false", "LOG, false", "FILE, true", "LOG, true"})
-    void deleteAndRecoveryWorkAndRecordingResumes(StoreType storeType, boolean isReserveTaken) throws IOException {
+    @ParameterizedTest(name = "{0} store, reserve taken by another program: {1}, seed {2}")
+    @CsvSource({
+        "FILE, false, 1",
+        "LOG, false, 1",
+        "FILE, true, 1",
+        "LOG, true, 1",
+        "LOG, false, 4",
+        "LOG, false, 6",
+        "LOG, false, 7"
+    })
+    void deleteAndRecoveryWorkAndRecordingResumes(StoreType storeType, boolean isReserveTaken, long seed)
+            throws IOException {
         SimulatedCluster cluster = SimulatedCluster.startCluster(
-                1, ClusterOptions.DEFAULT.withServerCounts(3, 3).withStoreType(storeType));
+                seed, ClusterOptions.DEFAULT.withServerCounts(3, 3).withStoreType(storeType));
         List<SimulatedDisk> disks = cluster.getChunkServers().stream()
                 .flatMap(server -> server.getDisks().stream())
                 .toList();
