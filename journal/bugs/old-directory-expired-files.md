@@ -10,6 +10,17 @@ the replicas of the files that were already gone.
 
 **Cost.** A new leader without any chunk server ends no session. No recovery could finish there either.
 
-**Limit.** A chunk server that stopped before the lost edits confirms the old log too.
-
 **Test.** `TrashTest.newLeaderDiscardsNothingBeforeAChunkServerHasConfirmedItsLog`.
+
+## A stale chunk server
+
+**Found by** reading, as the twin of [the same gap in backups](backup-of-unconfirmed-log.md). A server that stopped before the lost edits confirmed the old log too.
+
+**Fix.** Retention and the trash wait until most registered servers have accepted the term, or the view is complete.
+
+**Cost.** Expiry is late while half of the servers are silent after a failover. Such a leader could delete no replica anyway.
+
+**Limit.** Sessions still end after one confirmation, which discards an unpublished upload, because lease recovery must go on while most servers are down. And once the
+leader has declared the absent servers dead, after `partition.hold.timeout`, it takes its log for current.
+
+**Test.** `TrashTest.newLeaderPurgesNothingWhileMostChunkServersAreAwaited`.

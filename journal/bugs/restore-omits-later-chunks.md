@@ -13,4 +13,12 @@ extents are contiguous, with a new version of `FinishRecovery`. These points spe
   The result would be a guess that depends on which servers are up.
 - The leader tracks about 3 million unknown replicas of known files. At the reference load that is about two hours of recordings.
 
+A second review, also by reading alone, found no safe subset of that design:
+
+- Adopting only sealed chunks needs no pipeline, but their replicas do not give the logged extents. A replica that a hedge or an earlier restore left longer than its chunk, or one that
+  the lost log's recovery had cut off, would show bytes that no reader ever saw.
+- A chunk that the lost log sealed empty leaves a gap in the indexes. A gap and a chunk on an absent server look the same, so the file's length would differ between two restores of
+  one backup, or every recovery would wait for every server.
+- The guide promises that these replicas stay `unknown_replicas`, and that the file ends in the listed chunks. Adoption changes both promises, and needs a new log version.
+
 **Test.** `RestoreTest.recoversChunksThatWereAddedAfterTheBackup`, an expected failure.

@@ -170,6 +170,8 @@ public final class Leader implements LeaderContext {
         } else {
             if (storage.getLeader().isLogConfirmed()) {
                 sessionMonitor.expireSessions();
+            }
+            if (storage.getLeader().mayExpireFiles()) {
                 lifecycle.runPeriodicWork();
             }
             reclaimInodes();

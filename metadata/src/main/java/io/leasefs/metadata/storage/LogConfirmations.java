@@ -36,9 +36,13 @@ final class LogConfirmations {
         return hasAnyConfirmation;
     }
 
+    boolean hasMajority() {
+        return confirmedCount > unconfirmedStorageIds.size();
+    }
+
     /** Must not run after any evidence of lost edits. */
     void recordConfirmations() {
-        if (hasAnyConfirmation && confirmedCount > unconfirmedStorageIds.size()) {
+        if (hasMajority()) {
             return;
         }
         for (ServerState server : scope.directory().getServers()) {

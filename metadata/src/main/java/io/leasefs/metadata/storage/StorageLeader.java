@@ -152,6 +152,11 @@ public final class StorageLeader implements ReportListener {
                 || scope.state().getChunkServers().getServers().isEmpty();
     }
 
+    /** One server may be stale, so retention and the trash also wait for most servers, unless the absent ones are declared dead. */
+    public boolean mayExpireFiles() {
+        return isLogConfirmed() && (confirmations.hasMajority() || monitor.isViewComplete());
+    }
+
     /** Returns why the log may be an old copy, whose backup could replace a complete one, or null. */
     public @Nullable String findBackupRefusal() {
         return confirmations.findBackupRefusal();

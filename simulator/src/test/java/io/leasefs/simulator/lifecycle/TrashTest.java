@@ -12,12 +12,14 @@ import io.leasefs.protocol.error.NotFoundException;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.ChunkServerStatus;
 import io.leasefs.protocol.wire.DeletionCause;
+import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.Maintenance;
 import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.TrashEntryStatus;
 import io.leasefs.testkit.Envelope;
 import io.leasefs.testkit.MessageRule;
 import io.leasefs.testkit.SimulatedNode;
+import io.leasefs.testkit.servers.ClusterOptions;
 import io.leasefs.testkit.servers.SimulatedChunkServer;
 import java.io.IOException;
 import java.time.Duration;
@@ -114,6 +116,27 @@ final class TrashTest extends LifecycleFixture {
         assertThat(listTrash("/")).isEmpty();
         assertThat(cluster.getCommittedState().getOpenFiles().getOpenFileCount())
                 .isZero();
+    }
+
+    /** The one connected server may have been down during the lost edits. */
+    @Test
+    void newLeaderPurgesNothingWhileMostChunkServersAreAwaited() throws IOException {
+        writeFile("/a");
+        deletePath("/a");
+        cluster.runFor(TRASH_PERIOD.minusSeconds(5));
+        cluster.getServers().forEach(SimulatedNode::crashProcess);
+
+        cluster.getMetadataServers().forEach(SimulatedNode::startProcess);
+        cluster.getChunkServers().getFirst().startProcess();
+        cluster.runFor(
+                ClusterOptions.DEFAULT.metadataSettings().partitionHoldTimeout().minusSeconds(10));
+
+        assertThat(listTrash("/")).hasSize(1);
+        cluster.waitForResult(asyncClient.runAdminCommand(AdminRequest.newBuilder()
+                .setDeclareSilentServersDead(Empty.getDefaultInstance())
+                .build()));
+        cluster.runFor(Duration.ofSeconds(5));
+        assertThat(listTrash("/")).isEmpty();
     }
 
     @Test
