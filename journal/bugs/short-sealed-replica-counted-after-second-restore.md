@@ -45,6 +45,10 @@ Five fields in the protocols, and one empty file per disk and generation.
 **Tests.** `RestoreTest.reportsUncheckedReplicasUntilAShortOneIsFound`, `restartsDoNotRepeatAFinishedCheckButARolledBackDiskDoes` and
 `RedundancyTest.clusterWithUncheckedReplicasIsNotSafe`.
 
+An independent, model-run test of this fix found two ways in which the pass never ended. A server without a working disk reported generation 0; it now has nothing to check
+(`serverWithoutWorkingDiskHasNoUncheckedReplica`). And the leader kept a short extent after a copy had replaced that replica on the same server; a later extent now supersedes it
+(`checkOfReplicasEndsAfterACopyHasReplacedAShortOneOnItsServer`).
+
 **Still open.** The short replica is replaced only when the pass reaches it (`shortSealedReplicaDoesNotCountBehindManyNewerReplicas`, an expected failure). Only a replica's
 index has its extent, so finding it sooner needs more disk reads per second, or the new catalog that was rejected above.
 

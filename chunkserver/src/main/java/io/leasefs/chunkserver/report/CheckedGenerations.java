@@ -29,12 +29,12 @@ final class CheckedGenerations {
         this.volumes = volumes;
     }
 
-    /** Returns the lowest generation of the disks in service. It is 0 for a disk whose marker has not been read. */
+    /** Returns the lowest generation of the disks in service. It is 0 for a disk whose marker has not been read. A server without a disk has nothing to check. */
     int getMinGeneration() {
         return volumes.listWorkingVolumes().stream()
                 .mapToInt(this::getGeneration)
                 .min()
-                .orElse(0);
+                .orElse(Integer.MAX_VALUE);
     }
 
     /** Omits the disks whose replicas are not all in the table yet. */

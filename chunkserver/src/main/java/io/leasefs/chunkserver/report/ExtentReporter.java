@@ -160,7 +160,10 @@ final class ExtentReporter {
                         volumes.getVolume(replica).getAttachedDisk().backgroundExecutor(), loop, replica::readExtent),
                 extent -> {
                     runningReadCount--;
-                    addExtent(replica, extent);
+                    // The extent of a replaced replica must not follow that of its replacement.
+                    if (replica.equals(table.findReplica(replica.getChunkId()))) {
+                        addExtent(replica, extent);
+                    }
                 },
                 error -> {
                     runningReadCount--;

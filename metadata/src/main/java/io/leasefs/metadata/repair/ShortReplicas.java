@@ -14,10 +14,9 @@ import io.leasefs.protocol.wire.FenceResults;
 import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ReplicaReport;
 import io.leasefs.protocol.wire.ReplicaState;
-import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Queue;
+import java.util.SequencedMap;
 
 /**
  * Compares the reported extents of sealed replicas with the log, and makes a replica that lacks bytes of its chunk mark itself
@@ -27,6 +26,8 @@ final class ShortReplicas {
     private static final int MAX_RETRIES_PER_TICK = 1024;
 
     private static final long FENCE_RETRY_NANOS = 3_000_000_000L;
+
+    private record ReplicaKey(ReportStream stream, long fileId, int chunkIndex) {}
 
     private static final class SealedExtent {
         final ReportStream stream;
@@ -43,7 +44,7 @@ final class ShortReplicas {
     private final LeaderScope scope;
 
     /** The replicas of chunks that are still in recovery, and the short ones that still count. */
-    private final Queue<SealedExtent> pendingExtents = new ArrayDeque<>();
+    private final SequencedMap<ReplicaKey, SealedExtent> pendingExtents = new LinkedHashMap<>();
 
     /** Has the stream of each of {@link #pendingExtents}. */
     private final Multiset<ReportStream> pendingStreams = HashMultiset.create();
@@ -63,9 +64,7 @@ final class ShortReplicas {
 
     void retryChecks() {
         for (int count = Math.min(pendingExtents.size(), MAX_RETRIES_PER_TICK); count > 0; count--) {
-            SealedExtent extent = pendingExtents.remove();
-            pendingStreams.remove(extent.stream);
-            checkExtent(extent);
+            checkExtent(pendingExtents.firstEntry().getValue());
         }
         unansweredCheckIdsByStream
                 .entrySet()
@@ -84,10 +83,14 @@ final class ShortReplicas {
                 && scope.commands().addCommand(stream, command -> command.setFinishedExtentCheckId(checkId));
     }
 
-    /** A server repeats an unanswered check on its next stream. */
+    /** Supersedes an earlier extent, because a copy may have replaced that replica. A server repeats an unanswered check on its next stream. */
     private void checkExtent(SealedExtent extent) {
+        var key = new ReplicaKey(extent.stream, extent.report.getFileId(), extent.report.getChunkIndex());
+        if (pendingExtents.remove(key) != null) {
+            pendingStreams.remove(extent.stream);
+        }
         if (extent.stream.isOpen() && !tryCheckExtent(extent)) {
-            pendingExtents.add(extent);
+            pendingExtents.put(key, extent);
             pendingStreams.add(extent.stream);
         }
     }

@@ -948,6 +948,29 @@ class RestoreTest {
         assertThat(getStatus().getStorage().getUncheckedServerCount()).isZero();
     }
 
+    @Test
+    void checkOfReplicasEndsAfterACopyHasReplacedAShortOneOnItsServer() throws IOException {
+        startCluster(1, OPTIONS.withServerCounts(1, 3));
+        OpenChunkBackup chunk = restoreWithFlushOnTheHeadAlone();
+        // The extents are reported while the chunk is in recovery, and examined again after its copies.
+        restoreBackup(chunk.backup());
+
+        assertThreeHoldersStoreTheLastBytes();
+        assertThat(getStatus().getStorage().getUncheckedServerCount()).isZero();
+    }
+
+    @Test
+    void serverWithoutWorkingDiskHasNoUncheckedReplica() throws IOException {
+        startRecording(1);
+        flushBytes(1000);
+        restoreBackup(closeAndBackUp());
+
+        ScenarioFixture.getDisk(cluster.getChunkServers().getFirst()).setFailed(true);
+        runForSeconds(30);
+
+        assertThat(getStatus().getStorage().getUncheckedServerCount()).isZero();
+    }
+
     private FileHealth getHealth() throws IOException {
         return cluster.waitForResult(client.getAsyncClient().listDirectoryPage(PATH, "", 1, true))
                 .entries()
