@@ -6,6 +6,7 @@
 
 **Fix.** The measurement is a plain `statvfs`, which needs no descriptor.
 
-**Limit.** A server that cannot open its next log segment or its term file still stops, because it cannot store what it would acknowledge.
+**Limit.** A server that cannot open its next log segment or its term file still stops, because it cannot store what it would acknowledge. The release outlasted the 3 s in three of three
+runs. A server on Maven's class directories still exited, without a log line, probably because it opens a file for each class.
 
 **Test.** `StorageDeviceTest.measuresSpaceWithoutAFreeDescriptor`.
