@@ -9,6 +9,9 @@
 **Second case.** A later test of that kind started a replacement under the old name first. That removed the old storage id's record, so the old server was in service when it returned
 under another name. From log version 7 on, the state keeps such a storage id with its decommission until it registers again.
 
+An independent, model-run test of that fix found that it undid a `recommission` when the original disks returned under the same name. There the name's state now decides
+(`recommissionHoldsWhenTheOriginalDisksReturnUnderTheSameName`).
+
 The replacement itself is decommissioned too, as before, and `server_drained` says so. It cannot be told from the old server with wiped disks, which has the same name and a new storage
 id, and must stay decommissioned.
 

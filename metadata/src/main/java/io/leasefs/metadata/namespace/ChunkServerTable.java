@@ -143,6 +143,10 @@ public final class ChunkServerTable {
     void registerServer(ChunkServerRecord server, int logFormatVersion) {
         ChunkServerRecord nameOwner = findServerByName(server.getName());
         ChunkServerRecord previous = replacedServersByStorageId.remove(server.getStorageId());
+        if (previous != null && nameOwner != null && previous.getName().equals(server.getName())) {
+            // The operator may have recommissioned that name meanwhile.
+            previous = nameOwner;
+        }
         if (previous == null && logFormatVersion >= LogFormat.VERSION_6) {
             previous = findServer(server.getStorageId());
         }
@@ -155,6 +159,7 @@ public final class ChunkServerTable {
                 && nameOwner.getDecommissionId() != 0) {
             putReplacedServer(ChunkServerRecord.newBuilder()
                     .setStorageId(nameOwner.getStorageId())
+                    .setName(nameOwner.getName())
                     .setDecommissionId(nameOwner.getDecommissionId())
                     .build());
         }

@@ -147,6 +147,23 @@ class LogFormatTest {
         assertThat(driver.getState().getTokens().listTokens("")).hasSize(expectedTokenCount);
     }
 
+    @Test
+    void recommissionHoldsWhenTheOriginalDisksReturnUnderTheSameName() throws IOException {
+        StateDriver driver = createStateWithDecommission(LogFormat.CURRENT_VERSION);
+        ChunkServerRecord.Builder server = ChunkServerRecord.newBuilder().setName("chunk-1");
+        driver.applyEdit(Edit.newBuilder().setRegisterServer(server.setStorageId(5)));
+        driver.applyEdit(Edit.newBuilder()
+                .setSetDecommission(SetDecommission.newBuilder().setName("chunk-1")));
+
+        driver.applyEdit(Edit.newBuilder().setRegisterServer(server.setStorageId(1)));
+
+        assertThat(driver.getState()
+                        .getChunkServers()
+                        .getServerByName("chunk-1")
+                        .getDecommissionId())
+                .isZero();
+    }
+
     private static StateDriver createStateWithDecommission(int version) throws IOException {
         var driver = new StateDriver(version);
         for (int storageId = 1; storageId <= 4; storageId++) {
