@@ -37,6 +37,10 @@ final class Duplicates {
         return ChunkVersions.getGeneration(replica.getVersion());
     }
 
+    static boolean areOfDifferentGenerations(StoredReplica replica, StoredReplica otherReplica) {
+        return getGeneration(replica) != getGeneration(otherReplica);
+    }
+
     static boolean isOfDeletedFile(StoredReplica replica) {
         return replica.getVersion() == ChunkVersions.DELETED_FILE_VERSION;
     }

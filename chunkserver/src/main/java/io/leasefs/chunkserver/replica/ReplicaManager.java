@@ -30,9 +30,9 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -118,7 +118,10 @@ public final class ReplicaManager {
     }
 
     private CompletableFuture<FenceResult> runFence(ChunkId chunkId, FenceReplica command) {
-        promoteDuplicate(chunkId, duplicate -> Duplicates.matchesFence(duplicate, command));
+        promoteDuplicate(
+                chunkId,
+                (primary, duplicate) -> Duplicates.areOfDifferentGenerations(primary, duplicate)
+                        && Duplicates.matchesFence(duplicate, command));
         if (table.findReplica(chunkId) instanceof SealedReplica sealed && Duplicates.matchesFence(sealed, command)) {
             return describeSealedReplica(sealed, command, describeFence(chunkId, command));
         }
@@ -142,7 +145,12 @@ public final class ReplicaManager {
     public CompletableFuture<Void> sealReplica(SealReplica command) {
         var chunkId = new ChunkId(command.getFileId(), command.getChunkIndex());
         return operations.submitOperation(chunkId, () -> {
-            promoteDuplicate(chunkId, duplicate -> duplicate.getVersion() == command.getVersion());
+            // The versions of one lease and its recovery differ by one. A lost log's replica may have any other.
+            promoteDuplicate(
+                    chunkId,
+                    (primary, duplicate) -> duplicate.getVersion() == command.getVersion()
+                            && (Duplicates.areOfDifferentGenerations(primary, duplicate)
+                                    || Math.abs(primary.getVersion() - duplicate.getVersion()) > 1));
             OpenReplica replica = table.findOpenReplica(chunkId);
             if (replica == null) {
                 table.publishChange(chunkId);
@@ -422,13 +430,12 @@ public final class ReplicaManager {
         return demotion;
     }
 
-    /** Lets a matching duplicate displace a primary of another generation. Only a leader knows which backup it serves. */
-    private void promoteDuplicate(ChunkId chunkId, Predicate<StoredReplica> filter) {
+    /** Lets a matching duplicate displace the primary. Only a leader knows which backup or log it serves. */
+    private void promoteDuplicate(ChunkId chunkId, BiPredicate<StoredReplica, StoredReplica> filter) {
         StoredReplica primary = table.findReplica(chunkId);
         table.listDuplicates(chunkId).stream()
                 .filter(duplicate ->
-                        primary != null && Duplicates.getGeneration(duplicate) != Duplicates.getGeneration(primary))
-                .filter(duplicate -> !Duplicates.isOfDeletedFile(duplicate) && filter.test(duplicate))
+                        primary != null && !Duplicates.isOfDeletedFile(duplicate) && filter.test(primary, duplicate))
                 .max(Duplicates.PREFERENCE)
                 .ifPresent(duplicate -> {
                     DiskTasks.handleCompletion(loop, makePrimary(duplicate), () -> {});

@@ -123,14 +123,15 @@ final class SealedChunkState {
         return extent.getStartOffset() < startOffset || extent.getEndOffset() > endOffset;
     }
 
-    /** Returns the duplicates with the logged version that a replica of another generation has displaced. */
+    /** Returns the duplicates with the logged version that a replica of another generation or lease has displaced. */
     List<TrackedReplica> listDisplacedReplicas() {
         return Stream.concat(invalidReplicas.stream(), unknownReplicas.stream())
                 .filter(replica -> replica.isDuplicate() && replica.getVersion() == version)
                 .filter(replica -> unknownReplicas.stream()
                         .anyMatch(primary -> primary.stream() == replica.stream()
                                 && !primary.isDuplicate()
-                                && getEpochGeneration(primary.getVersion()) != getEpochGeneration(version)))
+                                && (getEpochGeneration(primary.getVersion()) != getEpochGeneration(version)
+                                        || areOfDifferentLeases(primary.getVersion(), version))))
                 .toList();
     }
 

@@ -166,6 +166,7 @@ class ReissuedIdTest {
             cluster.runFor(ScenarioFixture.SETTINGS.deadServerTimeout().plusMinutes(1));
         }
 
+        long copyCount = cluster.waitForLeader().describeCluster().getStorage().getIssuedCopyCount();
         lostHolders.forEach(SimulatedNode::crashProcess);
         lostHolders.forEach(SimulatedNode::startProcess);
         cluster.runFor(Duration.ofMinutes(1));
@@ -173,6 +174,7 @@ class ReissuedIdTest {
         assertThat(cluster.createClient().readFile(PATH)).isEqualTo(expectedBytes);
         var status =
                 cluster.waitForResult(cluster.createClient().getAsyncClient().getClusterStatus());
+        assertThat(status.getStorage().getIssuedCopyCount()).isEqualTo(copyCount);
         assertThat(status.getStorage().getMissingChunkCount()).isZero();
         assertThat(status.getStorage().getUnderReplicatedChunkCount()).isZero();
         for (SimulatedChunkServer server : lostHolders) {
