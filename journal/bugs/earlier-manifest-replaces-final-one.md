@@ -14,5 +14,9 @@ order of edits for every caller of the client.
 **Cost.** A manifest waits up to 2 s for an earlier connection of its host that sends nothing. Versions that go to different
 gateways, or that a proxy reorders, are still ranked by their creation.
 
+**No fix is possible for a proxy that reorders.** ffmpeg's requests carry no sequence number or time, so the gateway sees the same two requests as from an uploader
+that replaces a finished playlist with a new live one, as a restarted encoder does. Ranking versions by their content would refuse that upload, which must win.
+`PipelinedUploadTest.keepsFinalManifestIfAProxyReordersTheConnections` is an expected failure.
+
 **Tests.** `PipelinedUploadTest.keepsManifestOfLaterConnectionWhoseHandlerStartsFirst` and
 `MetadataAccessTest.editsThatWaitForTheSessionKeepTheirOrder` failed before.

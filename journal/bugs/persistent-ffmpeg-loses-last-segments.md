@@ -17,3 +17,6 @@ response that never comes. The manual already required TCP forwarding for this o
 **Still open.** A proxy in HTTP mode needs each response and relays it, so the uploader's close again discards its unsent segments.
 The expected failure `PipelinedUploadTest.keepsLastSegmentsBehindProxyThatRelaysResponses` shows it with a model of ffmpeg and of the proxy,
 on real sockets. `keepsLastSegmentsBehindProxyThatRelaysNoResponse` is its control.
+
+No fix is possible in the gateway. The lost segments never leave the uploader's kernel, so the gateway sees a complete, shorter stream. It cannot withhold its
+responses either: a proxy forwards the next request only after the previous response, and writes its own error at a timeout, which has the same effect.

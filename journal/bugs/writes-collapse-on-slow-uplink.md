@@ -14,8 +14,8 @@
   the next one after a hedge whose pipeline was silent too. The effect on throughput was not measured. In
   `bin/simulate-feeds --virtual-machines --fastest-feed --seeds 8`, the worst flush wait went from 141 to 154 simulated ms without a
   fault, and from 198 to 267 beside a paused server. With `--burst` it went from 496 to 481, and from 522 to 486.
-- **Still open:** The limit falls only after a window is already queued. A drop from 200 to 10 Mbit/s during `put -r` did no harm, but
-  in the simulator a drop to 1 Mbit/s, where one window takes over 60 s, fails the upload. On real processes, with `tc`, a `put` survived that
-  drop once: its last 10 MB took 21 MB of traffic. The simulated link is harsher: it delivers a message only whole, which a server takes for silence, and still
-  sends the bytes of a closed connection. Two hedges each queue another window before the first answer. A small first window for each hedge would delay every hedge, and was not tried.
+- **A sudden drop:** The limit falls only after a window is already queued. At 1 Mbit/s that window takes over 60 s, and two hedges each queued another one
+  before the first answer, so the simulated upload timed out. A hedge of a stream that has never flushed now starts at the lowest limit, which only its own deliveries raise.
+  That costs such a hedge two round trips to its head, and a recording's hedge nothing. The simulated link also delivered a message only whole, which a server took for
+  silence. It now counts a part of a message as input, as the real transport does. With that change alone, the test still fails.
 - **Test:** `SlowUplinkWriterTest`.

@@ -33,6 +33,9 @@ final class SimulatedConnection implements Connection<Message> {
         final int byteCount;
         long arrivalNanos;
 
+        /** Only a link with a limited rate needs time for a payload. */
+        long transmissionStartNanos = Long.MAX_VALUE;
+
         @Nullable
         MessageRule appliedRule;
 
@@ -59,6 +62,7 @@ final class SimulatedConnection implements Connection<Message> {
 
     private @Nullable EventLoop loop;
     private long outboundByteCount;
+    private long lastPartialInputNanos;
     private boolean isWritable = true;
     private boolean isReadEnabled = true;
     private int readAheadFrameCount;
@@ -180,6 +184,20 @@ final class SimulatedConnection implements Connection<Message> {
         }
     }
 
+    /** Changes while the peer's link transmits the payload of the next message. */
+    @Override
+    public long getInputCounter() {
+        Frame frame = peer.outboundFrames.peek();
+        long nowNanos = scheduler.getNanoTime();
+        if (frame != null
+                && nowNanos < frame.arrivalNanos
+                && nowNanos > frame.transmissionStartNanos
+                && network.isReachable(peer.host, host)) {
+            lastPartialInputNanos = nowNanos;
+        }
+        return lastPartialInputNanos;
+    }
+
     private void dropOutboundSuffix() {
         if (isOutputClosed || scheduler.getRandom().nextBoolean()) {
             return;
@@ -198,6 +216,10 @@ final class SimulatedConnection implements Connection<Message> {
 
     private void queueFrame(Frame frame) {
         frame.arrivalNanos = host.occupyLink(frame.payload.length) + network.drawLatencyNanos();
+        long transmissionNanos = host.computeTransmissionNanos(frame.payload.length);
+        if (transmissionNanos > 0) {
+            frame.transmissionStartNanos = frame.arrivalNanos - transmissionNanos;
+        }
         outboundFrames.add(frame);
         outboundByteCount += frame.byteCount;
         isWritable &= outboundByteCount < network.getHighWatermarkBytes();

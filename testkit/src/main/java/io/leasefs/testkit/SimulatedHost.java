@@ -40,8 +40,12 @@ public final class SimulatedHost {
     /** Queues {@code payloadLength} bytes at the link, and returns when they have left. */
     long occupyLink(int payloadLength) {
         long nowNanos = network.getScheduler().getNanoTime();
-        linkBusyEndNanos = Math.max(linkBusyEndNanos, nowNanos) + (long) (payloadLength * nanosPerPayloadByte);
+        linkBusyEndNanos = Math.max(linkBusyEndNanos, nowNanos) + computeTransmissionNanos(payloadLength);
         return payloadLength == 0 ? nowNanos : linkBusyEndNanos;
+    }
+
+    long computeTransmissionNanos(int payloadLength) {
+        return (long) (payloadLength * nanosPerPayloadByte);
     }
 
     /** Powers the host on and starts a process without any state. */

@@ -301,6 +301,10 @@ final class PacketSender {
                 // The newest racer had just answered a probe, so the writer's own link may have become slow.
                 group.transitLimit.reset();
             }
+            if (isBulkStream) {
+                // If the writer's own link has become slow, another window would delay every acknowledgement.
+                reserve.transit.resetChunkLimit();
+            }
             startReceiver(reserve, window.getAcknowledgedPosition(), nowNanos);
             return hedgeIfLate(hasSpareReserve, nowNanos);
         }

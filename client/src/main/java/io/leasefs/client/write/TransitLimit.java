@@ -12,9 +12,9 @@ import java.time.Duration;
  */
 final class TransitLimit {
     static final int MAX_PACKET_BYTES = Packets.HEADER_BYTES + Packets.MAX_PAYLOAD_BYTES;
+    static final long MIN_BYTES = 2 * MAX_PACKET_BYTES;
 
     private static final long NEVER = Long.MAX_VALUE;
-    private static final long MIN_BYTES = 2 * MAX_PACKET_BYTES;
     private static final long TARGET_NANOS = Duration.ofSeconds(1).toNanos();
     private static final int MAX_GROWTH_FACTOR = 8;
 
@@ -60,13 +60,18 @@ final class TransitLimit {
 
     /** Records that {@code byteCount} bytes took at most {@code nanos} to arrive, which may raise the limit. */
     void recordDelivery(long byteCount, long nanos) {
-        long maxBytes = Math.min(MAX_GROWTH_FACTOR * limitBytes, Protocols.STREAM_WINDOW_BYTES);
+        limitBytes = raiseLimit(limitBytes, byteCount, nanos);
+    }
+
+    /** Returns what {@link #recordDelivery} makes of a limit of {@code previousBytes}. */
+    long raiseLimit(long previousBytes, long byteCount, long nanos) {
+        long maxBytes = Math.min(MAX_GROWTH_FACTOR * previousBytes, Protocols.STREAM_WINDOW_BYTES);
         long targetBytes = scaleToTarget(byteCount, nanos);
         if (targetBytes > byteCount) {
             // Only whole packets are sent, so after a smaller increase the next sample would be the same.
             targetBytes = Math.max(targetBytes, byteCount + MAX_PACKET_BYTES);
         }
-        limitBytes = Math.max(limitBytes, Math.min(targetBytes, maxBytes));
+        return Math.max(previousBytes, Math.min(targetBytes, maxBytes));
     }
 
     /** Records that a probe waited for {@code nanos} behind at most {@code byteCount} bytes, which may lower the limit. */

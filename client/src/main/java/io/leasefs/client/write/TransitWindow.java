@@ -1,5 +1,6 @@
 package io.leasefs.client.write;
 
+import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
 
@@ -20,6 +21,9 @@ final class TransitWindow {
     private Burst lastBurst = new Burst(0, 0, 0);
     private long deliveredPosition;
 
+    /** Applies in addition to the shared limit. */
+    private long chunkLimitBytes = Protocols.STREAM_WINDOW_BYTES;
+
     TransitWindow(TransitLimit limit, EventLoop loop) {
         this.limit = limit;
         this.loop = loop;
@@ -37,7 +41,12 @@ final class TransitWindow {
     }
 
     long getLimitPosition() {
-        return deliveredPosition + limit.getBytes();
+        return deliveredPosition + Math.min(limit.getBytes(), chunkLimitBytes);
+    }
+
+    /** Starts at the lowest limit, which only this chunk's own deliveries raise. */
+    void resetChunkLimit() {
+        chunkLimitBytes = TransitLimit.MIN_BYTES;
     }
 
     boolean hasPendingProbe() {
@@ -62,7 +71,10 @@ final class TransitWindow {
         limit.recordRoundTrip(loop.getNanoTime() - probe.sendNanos, loop.getNanoTime());
         if (probe.transitBytes > 0) {
             Burst burst = probe.lastBurst;
-            limit.recordDelivery(burst.endPosition - burst.startPosition, loop.getNanoTime() - burst.sendNanos);
+            long burstBytes = burst.endPosition - burst.startPosition;
+            long burstNanos = loop.getNanoTime() - burst.sendNanos;
+            limit.recordDelivery(burstBytes, burstNanos);
+            chunkLimitBytes = limit.raiseLimit(chunkLimitBytes, burstBytes, burstNanos);
             limit.recordQueueDelay(probe.transitBytes, loop.getNanoTime() - probe.sendNanos);
             advanceTo(burst.endPosition);
         }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leasefs.client.simulation.SimulatedClientFixture;
 import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.protocol.pipeline.HeartbeatMonitor;
-import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.SimulatedNetwork;
 import io.leasefs.testkit.servers.ClusterOptions;
 import java.io.IOException;
@@ -38,7 +37,6 @@ class SlowUplinkWriterTest extends SimulatedClientFixture {
     }
 
     @Test
-    @ExpectedFailure("An upload can time out if a fast link suddenly becomes very slow")
     void uploadSurvivesSuddenDropOfLinkRate() throws IOException {
         for (int index = 0; index < 2; index++) {
             writerClient.writeFile("/earlier" + index, generateBytes(0, FILE_BYTES));
