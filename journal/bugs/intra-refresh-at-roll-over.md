@@ -12,7 +12,7 @@
 - **Still open:** A boundary after the key frame can come before the frame that shows the dependency. The earlier key frames then predict it, so only a stream's
   first one is wrong: with intra refresh in MP4, whose entry point precedes the sample, and with an open group whose key frame ends a fragment or an unsized
   cluster's block. `record` says so at that moment. Predicting a dependency for every stream would repeat frames of closed groups after each start.
-  Intra refresh of other codecs is not recognized. ffmpeg also logs one missing reference at the start of an
+  Intra refresh of other codecs, or of more than 1,022 frames, is not recognized. ffmpeg also logs one missing reference at the start of an
   open group of H.264, which only a new encoding could avoid.
 - **Test:** `OverlappingFilesTest`, `StreamSplitterTest#keepsEveryFrameOfIntraRefresh`, and in `EncodedClipTest` `keepsFramesOfOpenGroupsOfPictures` and
   `closedGroupsOfPicturesDoNotOverlap`. `overlapsAtFirstIntraRefreshOfMp4` and `StreamSplitterTest#keepsEveryFrameOfOpenGroupsOfPictures` are expected failures.

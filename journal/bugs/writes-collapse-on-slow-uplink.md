@@ -17,5 +17,6 @@
 - **A sudden drop:** The limit falls only after a window is already queued. At 1 Mbit/s that window takes over 60 s, and two hedges each queued another one
   before the first answer, so the simulated upload timed out. A hedge of a stream that has never flushed now starts at the lowest limit, which only its own deliveries raise.
   That costs such a hedge two round trips to its head, and a recording's hedge nothing. The simulated link also delivered a message only whole, which a server took for
-  silence. It now counts a part of a message as input, as the real transport does. With that change alone, the test still fails.
+  silence. It now counts a part of a message as input, as the real transport does. With that change alone, the test still fails. On real processes, with `tc`,
+  the 12 MB after a drop to 1 Mbit/s took 179 s and 22 MB of traffic before, and 107 s and 13 MB after, in one run each.
 - **Test:** `SlowUplinkWriterTest`.

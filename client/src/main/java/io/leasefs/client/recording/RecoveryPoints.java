@@ -10,8 +10,8 @@ final class RecoveryPoints {
     private static final int MESSAGE_UNIT_HEADER = 6;
     private static final int RECOVERY_POINT_TYPE = 6;
 
-    /** A frame number has at most 16 bits. */
-    private static final int MAX_LEADING_ZERO_COUNT = 16;
+    /** Allows counts up to 1,022. A longer refresh would delay a roll-over for minutes, and is ignored. */
+    private static final int MAX_LEADING_ZERO_COUNT = 9;
 
     private RecoveryPoints() {}
 
