@@ -179,6 +179,15 @@ class ResumableUploadTest extends EmbeddedGatewayTestCase {
         assertThat(gateway.readWhenClosed(path)).isEqualTo(content);
     }
 
+    @Test
+    void refusesPartOfConcatenatedUpload() throws Exception {
+        HttpResponse<byte[]> response = gateway.sendRequest(
+                tus.createTusRequest(first, tus.getCreationTarget(), "Upload-Length: 10; Upload-Concat: partial")
+                        .POST(BodyPublishers.noBody()));
+
+        assertThat(response.statusCode()).isEqualTo(400);
+    }
+
     private int repeatCreation(String token) throws Exception {
         return sendCreation(second, tus.getCreationTarget(), token).statusCode();
     }

@@ -308,6 +308,12 @@ final class Spool {
         }
     }
 
+    /** Returns whether {@code groupBytes} of input since a key frame take a large share of the spool, or of the space on its disk. */
+    boolean mayReleaseKeyFrame(long groupBytes) {
+        return groupBytes > capacityBytes / 4
+                || (groupBytes > MAX_DATA_FILE_BYTES && groupBytes > directory.getUsableBytes());
+    }
+
     /**
      * Moves the first segment's checkpoint from its key frame to its fallback if the spool or its disk is nearly full, and then
      * returns that segment. The free eighth takes the input while a restart uploads the frames since the key frame again.

@@ -461,7 +461,7 @@ final class StreamSplitter {
             live.lastEntryPoint = live.scanner.createPosition(offset, live.lastEntryPoint);
             live.entryBoundary = offset;
         }
-        boolean isKeyFrameDistant = offset - live.lastEntryPoint.getOffset() > spool.getCapacityBytes() / 4;
+        boolean isKeyFrameDistant = spool.mayReleaseKeyFrame(offset - live.lastEntryPoint.getOffset());
         return new FlushTarget(
                 offset,
                 live.lastEntryPoint,

@@ -39,6 +39,9 @@ record TusRequest(HttpExchange exchange, String path) {
                 || !exchange.getHeader("Transfer-Encoding").isEmpty()) {
             throw createError("the creation of an upload must not have a body; send the bytes with PATCH");
         }
+        if (!exchange.getHeader("Upload-Concat").isEmpty()) {
+            throw createError("Upload-Concat is not supported; send the file as one upload, without parallelUploads");
+        }
         OptionalLong length = findNumber(UPLOAD_LENGTH);
         if (!exchange.getHeader(UPLOAD_DEFER_LENGTH).equals(length.isPresent() ? "" : "1")) {
             throw createError("the creation of an upload needs either Upload-Length or \"Upload-Defer-Length: 1\"");

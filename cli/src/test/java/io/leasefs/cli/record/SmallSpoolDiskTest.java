@@ -1,0 +1,54 @@
+package io.leasefs.cli.record;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.leasefs.testkit.Clips;
+import java.io.File;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+
+/** The spool's disk is far smaller than its capacity. */
+class SmallSpoolDiskTest extends SimulatedRecorder {
+    private static final long DISK_BYTES = 16 << 20;
+
+    @Override
+    SpoolDirectory openSpoolDirectory() throws IOException {
+        Path path = Files.createDirectories(directory.resolve("spool"));
+        return new SpoolDirectory(path, FileChannel.open(path.resolve("lock"), CREATE, WRITE)) {
+            @Override
+            long getUsableBytes() {
+                return DISK_BYTES
+                        - Arrays.stream(Objects.requireNonNull(path.toFile().listFiles()))
+                                .mapToLong(File::length)
+                                .sum();
+            }
+        };
+    }
+
+    @Test
+    void releasesKeyFrameBeforeAcknowledgedInputFillsTheDisk() throws Exception {
+        byte[] clip = Clips.encodeClip(
+                CLIP_SECONDS,
+                " -an -c:v libx264 -preset ultrafast -g 1000 -b:v 24M -minrate 24M -maxrate 24M -bufsize 1M"
+                        + " -x264-params nal-hrd=cbr" + Clips.MPEG_TS);
+        spoolBytes = 4L << 30;
+        flushSettings = new FlushSchedule.Settings(FlushSchedule.DEFAULT_INTERVAL, true);
+        restartRecorder();
+        for (int step = 0; step < STEP_COUNT; step++) {
+            addStep(clip, step);
+            uploadSpool();
+            assertThat(spoolDirectory.getUsableBytes()).as("at step %d", step).isPositive();
+        }
+        finishRecording();
+
+        assertThat(filesById.values()).containsExactly(ByteString.copyFrom(clip));
+    }
+}
