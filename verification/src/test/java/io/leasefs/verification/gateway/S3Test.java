@@ -89,8 +89,11 @@ final class S3Test {
                 .withKeyValueSeparator('=')
                 .split(gateway.cluster.commands().runCommand("s3-credentials").getText());
         assertThat(runAws(rootKeys, "s3", "ls").assertSuccess().getText()).containsSubsequence("cameras", "files");
-        assertThat(runAws(rootKeys, "s3", "ls", "--page-size", "1").assertSuccess().getText())
-                .containsOnlyOnce(" cameras\n").containsOnlyOnce(" files\n");
+        assertThat(runAws(rootKeys, "s3", "ls", "--page-size", "1")
+                        .assertSuccess()
+                        .getText())
+                .containsOnlyOnce(" cameras\n")
+                .containsOnlyOnce(" files\n");
         assertThat(runAws(rootKeys, "s3", "cp", "s3://files/a.ts", "-").stdout().size())
                 .isEqualTo(100);
         assertError(runAws(rootKeys, "s3", "ls", "s3://missing"), "NoSuchBucket");
