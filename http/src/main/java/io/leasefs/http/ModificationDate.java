@@ -11,14 +11,14 @@ import java.time.Instant;
  * leader's clock and on the gateway's, so every later content of the path gets a later date.
  *
  * @param time the later of the file's modification time and the time at which the path got the file
- * @param leaderTime the leader's clock when it stated {@code time}
+ * @param leaderTime the leader's clock when it stated {@code time}, or the time of its oldest uncommitted edit
  * @param gatewayTime the gateway's clock after that
  */
 public record ModificationDate(String path, Instant time, boolean isOpen, Instant leaderTime, Instant gatewayTime) {
-    /** An edit gets its time before its commit, so a status can lack an edit whose second has ended. */
+    /** Allows for an older leader, which does not account for uncommitted edits, and for the next leader's clock. */
     private static final Duration COMMIT_ALLOWANCE = Duration.ofSeconds(1);
 
-    /** A manifest has a version in almost every second, so it also allows for a slow commit, and for the next leader's clock. */
+    /** A manifest has a version in almost every second, so it allows for a larger difference of the leaders' clocks. */
     private static final Duration MANIFEST_ALLOWANCE = Duration.ofSeconds(59);
 
     /** {@code changeTimeMillis} and {@code leaderTimeMillis} are 0 if the leader does not state them. */

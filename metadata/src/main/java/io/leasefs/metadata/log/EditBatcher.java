@@ -55,6 +55,7 @@ public final class EditBatcher {
     private final IntSupplier stateFormatVersion;
     private final ArrayDeque<Proposal> queue = new ArrayDeque<>();
     private final TreeMap<Long, List<Proposal>> entriesInFlight = new TreeMap<>();
+    private final TreeMap<Long, Long> timesInFlight = new TreeMap<>();
     private int queuedBytes;
     private long nextSequenceNumber;
     private long lastAppendNanoTime;
@@ -98,10 +99,19 @@ public final class EditBatcher {
                         edit.getRequestId() == request.getRequestId() && edit.getSessionId() == request.getSessionId());
     }
 
+    /** Returns the wall clock, or the time of the oldest entry in flight. No edit that is applied later has an earlier time. */
+    public long getUnappliedTimeMillis() {
+        long nowMillis = loop.getWallClockMillis();
+        return timesInFlight.isEmpty()
+                ? nowMillis
+                : Math.min(nowMillis, timesInFlight.firstEntry().getValue());
+    }
+
     /** Answers the proposers of {@code entry}, if this batcher appended it. */
     public void onEntryApplied(LogEntry entry, List<MetadataResponse> responses) {
         List<Proposal> proposals = entry.getTerm() == term ? entriesInFlight.remove(entry.getSequenceNumber()) : null;
         if (proposals != null) {
+            timesInFlight.remove(entry.getSequenceNumber());
             scheduleAppend();
             for (int index = 0; index < proposals.size(); index++) {
                 proposals.get(index).callback().accept(responses.get(index));
@@ -116,6 +126,7 @@ public final class EditBatcher {
         entriesInFlight.values().forEach(proposals::addAll);
         proposals.addAll(queue);
         entriesInFlight.clear();
+        timesInFlight.clear();
         queue.clear();
         loop.execute(() -> proposals.forEach(proposal -> proposal.callback().accept(Responses.NOT_LEADER)));
     }
@@ -174,6 +185,7 @@ public final class EditBatcher {
         }
         queuedBytes -= entryBytes;
         entriesInFlight.put(sequenceNumber, proposals);
+        timesInFlight.put(sequenceNumber, entry.getTimeMillis());
         editLog.appendEntry(term, entry.build().toByteString(), failure -> failEntry(sequenceNumber, failure));
     }
 
@@ -182,6 +194,7 @@ public final class EditBatcher {
         if (proposals == null) {
             return;
         }
+        timesInFlight.remove(sequenceNumber);
         scheduleAppend();
         // NO_SPACE is final for this attempt only. An earlier attempt of the same edit may have committed, so the
         // proposer must not take it as the edit's outcome.

@@ -1,5 +1,6 @@
 package io.leasefs.metadata.rpc;
 
+import io.leasefs.metadata.log.EditBatcher;
 import io.leasefs.metadata.namespace.DirectoryInode;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.Inode;
@@ -39,9 +40,11 @@ final class NamespaceReader {
     private final MetadataState state;
     private final Namespace namespace;
     private final StorageManager storage;
+    private final EditBatcher editBatcher;
     private final long chunkSizeBytes;
 
-    NamespaceReader(MetadataState state, StorageManager storage, long chunkSizeBytes) {
+    NamespaceReader(MetadataState state, StorageManager storage, EditBatcher editBatcher, long chunkSizeBytes) {
+        this.editBatcher = editBatcher;
         this.state = state;
         this.namespace = state.getNamespace();
         this.storage = storage;
@@ -162,7 +165,7 @@ final class NamespaceReader {
     private InodeStatus describeFileAtPath(FileInode file) {
         return describeInode(file, false).toBuilder()
                 .setPathChangeTimeMillis(namespace.getPathChangeTimeMillis(file))
-                .setLeaderTimeMillis(storage.getWallClockMillis())
+                .setLeaderTimeMillis(editBatcher.getUnappliedTimeMillis())
                 .build();
     }
 

@@ -64,7 +64,7 @@ final class RequestHandler {
         this.readBatcher = readBatcher;
         this.sessionMonitor = sessionMonitor;
         this.lifecycle = lifecycle;
-        this.reader = new NamespaceReader(state, storage, settings.chunkSizeBytes());
+        this.reader = new NamespaceReader(state, storage, editBatcher, settings.chunkSizeBytes());
     }
 
     void handleRequest(Connection<?> connection, MetadataRequest request, Consumer<MetadataResponse> callback) {

@@ -144,10 +144,6 @@ public final class StorageManager {
         return leader;
     }
 
-    public long getWallClockMillis() {
-        return loop.getWallClockMillis();
-    }
-
     public LocationReader getLocationReader() {
         return locationReader;
     }
