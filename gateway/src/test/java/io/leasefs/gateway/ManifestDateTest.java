@@ -28,6 +28,7 @@ class ManifestDateTest extends EmbeddedGatewayTestCase {
 
     private static int pathCount;
 
+    private final long futureTimeMillis = System.currentTimeMillis() + 3_600_000;
     private String path = "/bucket/%d.m3u8".formatted(++pathCount);
 
     @ParameterizedTest
@@ -221,6 +222,28 @@ class ManifestDateTest extends EmbeddedGatewayTestCase {
                 .isEqualTo(412);
     }
 
+    @Test
+    void futureTimeFromListingDoesNotValidateReplacement() throws Exception {
+        replaceFileWithFutureTime();
+        waitForFinalDate();
+
+        assertThat(getStatusCode(
+                        createRead("").header("If-Modified-Since", DateGenerator.formatDate(futureTimeMillis))))
+                .isEqualTo(200);
+    }
+
+    @Test
+    @ExpectedFailure(
+            "If-Unmodified-Since misses a replacement if its date is the replaced file's future time from a listing")
+    void futureTimeFromListingDoesNotPermitDeletionOfReplacement() throws Exception {
+        replaceFileWithFutureTime();
+
+        assertThat(getStatusCode(gateway.createRequest(path)
+                        .DELETE()
+                        .header("If-Unmodified-Since", DateGenerator.formatDate(futureTimeMillis))))
+                .isEqualTo(412);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {S3_API, "", "?follow", "?indexed"})
     void dateDoesNotPermitRangeOfOlderRenamedFile(String readForm) throws Exception {
@@ -278,7 +301,7 @@ class ManifestDateTest extends EmbeddedGatewayTestCase {
     private String replaceFileWithFutureTime() throws Exception {
         path += ".bin";
         gateway.putFile(path, "version 1".getBytes(UTF_8));
-        gateway.client.setModificationTime(path, System.currentTimeMillis() + 3_600_000);
+        gateway.client.setModificationTime(path, futureTimeMillis);
         String date = getHeader(gateway.sendRequest(createRead(S3_API)), "Last-Modified");
         gateway.client.deletePath(path, false);
         gateway.putFile(path, "VERSION 2".getBytes(UTF_8));
