@@ -8,6 +8,8 @@ The manual says that it has found no space for 2 s.
 
 **Fix.** The leader must refuse every allocation for 2 s. All 16 seeds then end with the alert, and those that failed store 4 to 10% more.
 
+Checking the alert only at each refusal made the test pass too, but left the writer to fail with space free. That change was undone.
+
 **Cost.** On a full cluster the error can come 2 s later. While space keeps appearing and vanishing, the flush waits until its timeout.
 
 **Test.** `FullClusterTest`, with three more seeds that failed before.

@@ -8,13 +8,10 @@ import io.leasefs.client.simulation.SimulatedClient;
 import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.protocol.error.NoSpaceException;
 import io.leasefs.protocol.wire.Alert;
-import io.leasefs.protocol.wire.ErrorCode;
-import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.testkit.SimulatedDisk;
 import io.leasefs.testkit.servers.ClusterOptions;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,15 +48,6 @@ final class FullClusterTest {
         client.createFile("/abandoned").writeAndFlush(firstFlush);
 
         SimulatedClient.BlockingWriter writer = client.createFile("/old");
-        // The servers may reclaim space after a refusal, which correctly clears the alert.
-        List<List<Alert>> alertsAtRefusals = new ArrayList<>();
-        cluster.getNetwork().observeSends(envelope -> {
-            if (envelope.message() instanceof MetadataResponse response
-                    && response.getFailure().getCode() == ErrorCode.NO_SPACE) {
-                alertsAtRefusals.add(
-                        cluster.findLeader().orElseThrow().describeCluster().getAlertsList());
-            }
-        });
         int[] flushedLength = {0};
         assertThatThrownBy(() -> {
                     while (true) {
@@ -69,10 +57,7 @@ final class FullClusterTest {
                 })
                 .isInstanceOf(NoSpaceException.class);
         assertThat(flushedLength[0]).isGreaterThan(CAPACITY_BYTES / 2);
-        assertThat(alertsAtRefusals)
-                .isNotEmpty()
-                .allSatisfy(
-                        alerts -> assertThat(alerts).extracting(Alert::getKind).contains("cluster_full"));
+        assertThat(listAlertKinds(cluster, client)).contains("cluster_full");
         if (isReserveTaken) {
             for (SimulatedDisk disk : disks) {
                 disk.setCapacityBytes(CAPACITY_BYTES - disk.mountDisk().getAvailableBytes());

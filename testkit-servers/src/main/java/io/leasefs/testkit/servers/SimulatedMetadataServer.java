@@ -9,7 +9,6 @@ import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.log.LogStateMachine;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.protocol.runtime.EventLoop;
-import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.testkit.SimulatedCredentials;
 import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.SimulatedProcess;
@@ -48,11 +47,6 @@ public final class SimulatedMetadataServer extends SimulatedNode {
     /** Returns what the live process shows to its log. */
     public LogStateMachine getStateMachine() {
         return requireNonNull(server);
-    }
-
-    /** Returns the live process's answer to a status request, without sending one. */
-    public ClusterStatus describeCluster() {
-        return requireNonNull(server).describeCluster();
     }
 
     @Override
