@@ -643,8 +643,9 @@ class RestoreTest {
     void mergesSealedReplicasWithMoreExtentsThanASearchLists() throws IOException {
         ByteString backup = closeLongChunkAfterBackup();
         damagePackets(
-                (serverIndex, packetIndex) ->
-                        serverIndex == 0 ? packetIndex < 140 && packetIndex % 2 == 1 : packetIndex == 200,
+                (serverIndex, packetIndex) -> serverIndex == 0
+                        ? (packetIndex < 140 && packetIndex % 2 == 1) || packetIndex == 280
+                        : packetIndex == 200,
                 this::flipBit);
 
         assertRestoreKeepsAllBytes(backup);
