@@ -170,9 +170,11 @@ final class LogSegment implements Closeable {
         writeChannel.force(true);
     }
 
+    /** Fails if the file is missing: it may return with an unmounted disk, and would then leave a gap in the log. */
     void deleteFile() throws IOException {
         close();
-        DurableFiles.deletePath(file);
+        Files.delete(file);
+        DurableFiles.syncParent(file);
     }
 
     long getFirstIndex() {

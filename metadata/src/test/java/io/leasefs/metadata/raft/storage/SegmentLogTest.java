@@ -127,6 +127,38 @@ class SegmentLogTest {
     }
 
     @Test
+    void purgeInUnmountedDirectoryFailsAndLeavesNoGap(@TempDir Path otherDirectory) throws IOException {
+        SegmentLog log = openLog(1);
+        appendEntries(log, 1, 10, 1);
+        log.truncatePrefix(4);
+        log.purgeSegments();
+
+        Path hiddenDirectory = Files.move(directory, otherDirectory.resolve("hidden"));
+        assertThatThrownBy(log::purgeSegments).isInstanceOf(IOException.class);
+        Files.move(hiddenDirectory, directory);
+        log.shutdown();
+
+        SegmentLog reopenedLog = openLog(1);
+        assertThat(reopenedLog.getFirstLogIndex()).isEqualTo(1);
+        assertThat(reopenedLog.getLastLogIndex()).isEqualTo(10);
+        reopenedLog.shutdown();
+    }
+
+    @Test
+    void truncationInUnmountedDirectoryIsFatal(@TempDir Path otherDirectory) throws IOException {
+        SegmentLog log = openLog(1);
+        appendEntries(log, 1, 10, 1);
+
+        Path hiddenDirectory = Files.move(directory, otherDirectory.resolve("hidden"));
+        boolean isTruncated = log.truncateSuffix(5);
+        Files.move(hiddenDirectory, directory);
+        log.shutdown();
+
+        assertThat(isTruncated).isFalse();
+        assertThat(fatalErrors).hasSize(1);
+    }
+
+    @Test
     void finishesInterruptedPurgeButKeepsEntriesForSlowFollowers() throws IOException {
         SegmentLog log = openLog(1);
         appendEntries(log, 1, 10, 1);
