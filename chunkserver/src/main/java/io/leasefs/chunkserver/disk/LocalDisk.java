@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
@@ -28,6 +29,7 @@ public final class LocalDisk implements Disk {
     private final Path rootDirectory;
     private final MappedFiles mappedFiles;
     private volatile @Nullable DirectoryLock lock;
+    private volatile @Nullable FileStore fileStore;
 
     public LocalDisk(Path rootDirectory) {
         this.rootDirectory = rootDirectory;
@@ -175,13 +177,25 @@ public final class LocalDisk implements Disk {
     }
 
     @Override
-    public long getCapacityBytes() {
-        return rootDirectory.toFile().getTotalSpace();
+    public long getCapacityBytes() throws IOException {
+        long capacityBytes = rootDirectory.toFile().getTotalSpace();
+        return capacityBytes > 0 ? capacityBytes : getFileStore().getTotalSpace();
     }
 
     @Override
-    public long getAvailableBytes() {
-        return rootDirectory.toFile().getUsableSpace();
+    public long getAvailableBytes() throws IOException {
+        long availableBytes = rootDirectory.toFile().getUsableSpace();
+        return availableBytes > 0 ? availableBytes : getFileStore().getUsableSpace();
+    }
+
+    /** A File reports an error as 0 bytes. A FileStore throws instead, but its lookup needs a free descriptor. */
+    private FileStore getFileStore() throws IOException {
+        FileStore store = fileStore;
+        if (store == null) {
+            store = Files.getFileStore(rootDirectory);
+            fileStore = store;
+        }
+        return store;
     }
 
     /** The option is in jdk.unsupported, and naming it in source code causes a warning that cannot be suppressed. */

@@ -1,0 +1,24 @@
+package io.leasefs.chunkserver.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LocalDiskSpaceTest {
+    @Test
+    void failedMeasurementIsNotReportedAsFullDisk(@TempDir Path directory) throws IOException {
+        Path rootDirectory = Files.createDirectory(directory.resolve("disk"));
+        var disk = new LocalDisk(rootDirectory);
+        assertThat(disk.getAvailableBytes()).isBetween(1L, disk.getCapacityBytes());
+
+        Files.delete(rootDirectory);
+
+        assertThatThrownBy(disk::getAvailableBytes).isInstanceOf(IOException.class);
+        assertThatThrownBy(disk::getCapacityBytes).isInstanceOf(IOException.class);
+    }
+}
