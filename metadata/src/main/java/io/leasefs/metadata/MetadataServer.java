@@ -192,7 +192,11 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
     @Override
     public FrozenImage freezeImage() {
         StateSnapshot snapshot = state.takeSnapshot();
-        return output -> ImageWriter.writeImage(snapshot, output);
+        return output -> {
+            ImageWriter.writeImage(snapshot, output);
+            // A start replays no entry that the image covers, so it could not record those events again.
+            auditLog.flushEvents().join();
+        };
     }
 
     @Override

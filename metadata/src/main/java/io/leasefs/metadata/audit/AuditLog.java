@@ -12,12 +12,20 @@ public interface AuditLog {
         public void recordEvent(AuditEvent event) {}
 
         @Override
+        public CompletableFuture<Void> flushEvents() {
+            return CompletableFuture.completedFuture(null);
+        }
+
+        @Override
         public CompletableFuture<AuditPart> readPart(ReadAudit request) {
             return CompletableFuture.completedFuture(AuditPart.getDefaultInstance());
         }
     };
 
     void recordEvent(AuditEvent event);
+
+    /** Completes after one attempt to store every event that was recorded before the call, even if the disk fails. */
+    CompletableFuture<Void> flushEvents();
 
     /** The result includes every event that was recorded before the call. It completes on any thread. */
     CompletableFuture<AuditPart> readPart(ReadAudit request);

@@ -113,6 +113,14 @@ public final class FileAuditLog implements AuditLog, Closeable {
     }
 
     @Override
+    public CompletableFuture<Void> flushEvents() {
+        return CompletableFuture.runAsync(this::writeEvents, executor).exceptionally(error -> {
+            LOG.warn("The audit log in {} cannot be written", directory, error);
+            return null;
+        });
+    }
+
+    @Override
     public CompletableFuture<AuditPart> readPart(ReadAudit request) {
         return CompletableFuture.supplyAsync(
                 () -> {
