@@ -23,4 +23,4 @@ the replicas of the files that were already gone.
 **Limit.** Sessions still end after one confirmation, which discards an unpublished upload, because lease recovery must go on while most servers are down. And once the
 leader has declared the absent servers dead, after `partition.hold.timeout`, it takes its log for current.
 
-**Test.** `TrashTest.newLeaderPurgesNothingWhileMostChunkServersAreAwaited`.
+**Test.** `TrashTest.newLeaderPurgesNothingWhileMostChunkServersAreAwaited`. `newLeaderDiscardsNoUploadWhileMostChunkServersAreAwaited` is the expected failure of the limit.

@@ -17,6 +17,7 @@ import io.leasefs.protocol.wire.Maintenance;
 import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.TrashEntryStatus;
 import io.leasefs.testkit.Envelope;
+import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.MessageRule;
 import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.servers.ClusterOptions;
@@ -137,6 +138,25 @@ final class TrashTest extends LifecycleFixture {
                 .build()));
         cluster.runFor(Duration.ofSeconds(5));
         assertThat(listTrash("/")).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure(
+            "sessions end after one confirmation, because lease recovery must go on while most chunk servers are down")
+    void newLeaderDiscardsNoUploadWhileMostChunkServersAreAwaited() throws IOException {
+        SimulatedClient uploader = cluster.createClient();
+        cluster.waitForResult(
+                uploader.getAsyncClient().createFile("/a", CreateOptions.DEFAULT.withPublishOnClose(true)));
+        uploader.crashProcess();
+        cluster.getServers().forEach(SimulatedNode::crashProcess);
+
+        cluster.getMetadataServers().forEach(SimulatedNode::startProcess);
+        cluster.getChunkServers().getFirst().startProcess();
+        cluster.runFor(
+                ClusterOptions.DEFAULT.metadataSettings().partitionHoldTimeout().minusSeconds(10));
+
+        assertThat(cluster.getCommittedState().getOpenFiles().getOpenFileCount())
+                .isOne();
     }
 
     @Test
