@@ -97,9 +97,24 @@ final class Redundancy {
     }
 
     static List<String> listMemberProblems(ClusterStatus leader, GroupStatus group) {
-        return leader.getServer().getMemberAddressesList().stream()
-                .flatMap(member -> findMemberProblem(leader.getServer(), group, member).stream())
-                .toList();
+        List<String> members = leader.getServer().getMemberAddressesList();
+        List<String> problems = new ArrayList<>();
+        members.forEach(
+                member -> findMemberProblem(leader.getServer(), group, member).ifPresent(problems::add));
+        List<String> fullMembers =
+                members.stream().filter(member -> hasFullDisk(group, member)).toList();
+        // A leader with a nearly full disk refuses new files and chunks, so one member with space must remain.
+        if (members.size() > 1 && members.size() - fullMembers.size() < 2) {
+            problems.add("metadata servers %s have a nearly full disk".formatted(fullMembers));
+        }
+        return problems;
+    }
+
+    private static boolean hasFullDisk(GroupStatus group, String address) {
+        MetadataResponse response = group.responsesByAddress().get(address);
+        return response != null
+                && response.getClusterStatus().getAlertsList().stream()
+                        .anyMatch(alert -> alert.getKind().equals("metadata_disk_full"));
     }
 
     /** Returns the chunk servers that are neither live nor declared dead. */

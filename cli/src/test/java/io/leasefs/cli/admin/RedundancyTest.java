@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.protocol.wire.ChunkServerStatus;
 import io.leasefs.protocol.wire.ClusterStatus;
+import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.StorageStatus;
+import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class RedundancyTest {
     @Test
@@ -24,6 +28,27 @@ final class RedundancyTest {
 
         assertThat(Redundancy.listProblems(status.build(), group))
                 .containsExactly("chunk servers [chunk-1] have a hung disk");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 0, true", "3, 1, true", "3, 2, false", "3, 3, false", "5, 3, true", "5, 4, false", "1, 1, true"})
+    void groupIsSafeOnlyIfMemberWithDiskSpaceRemains(int memberCount, int fullCount, boolean isSafe) {
+        ClusterStatus.Builder leader = ClusterStatus.newBuilder();
+        var responsesByAddress = new HashMap<String, MetadataResponse>();
+        for (int index = 0; index < memberCount; index++) {
+            String address = "meta-" + index;
+            leader.getServerBuilder().setAddress(address).addMemberAddresses(address);
+            MetadataResponse.Builder response = MetadataResponse.newBuilder();
+            response.getClusterStatusBuilder().getServerBuilder().setLeaderAddress("meta-" + (memberCount - 1));
+            if (index < fullCount) {
+                response.getClusterStatusBuilder().addAlertsBuilder().setKind("metadata_disk_full");
+            }
+            responsesByAddress.put(address, response.build());
+        }
+
+        assertThat(Redundancy.listMemberProblems(leader.build(), new GroupStatus(responsesByAddress)))
+                .hasSize(isSafe ? 0 : 1)
+                .allMatch(problem -> problem.contains("meta-0") && problem.endsWith("have a nearly full disk"));
     }
 
     @Test
