@@ -55,6 +55,7 @@ import io.leasefs.protocol.wire.TrashEntryStatus;
 import io.leasefs.protocol.wire.TrashPage;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -444,7 +445,8 @@ public final class AsyncClient {
     }
 
     public CompletableFuture<Void> runAdminCommand(AdminRequest command) {
-        return metadata.callLeader(MetadataRequest.newBuilder().setAdmin(command))
+        return metadata.callLeader(
+                        MetadataRequest.newBuilder().setAdmin(command).setCommandId(new SecureRandom().nextLong() | 1))
                 .thenAccept(response -> {});
     }
 

@@ -46,6 +46,7 @@ final class RequestHandler {
     private final EpochSteps epochSteps;
     private final LifecycleManager lifecycle;
     private final NamespaceReader reader;
+    private final CompletedCommands completedCommands = new CompletedCommands();
 
     RequestHandler(
             MetadataSettings settings,
@@ -106,7 +107,13 @@ final class RequestHandler {
                 }));
             case ADMIN ->
                 runAfterBarrier(
-                        caller, () -> storage.getLeader().getAdminCommands().runCommand(request.getAdmin(), callback));
+                        caller,
+                        () -> completedCommands.runOnce(
+                                request.getCommandId(),
+                                callback,
+                                resultHandler -> storage.getLeader()
+                                        .getAdminCommands()
+                                        .runCommand(request.getAdmin(), resultHandler)));
             case LIST_TOKENS_AFTER_NAME ->
                 answerRead(
                         caller, response -> response.setTokenPage(reader.listTokens(request.getListTokensAfterName())));
