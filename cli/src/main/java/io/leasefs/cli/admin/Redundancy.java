@@ -113,7 +113,7 @@ final class Redundancy {
     private static boolean hasFullDisk(GroupStatus group, String address) {
         MetadataResponse response = group.responsesByAddress().get(address);
         return response != null
-                && response.getClusterStatus().getAlertsList().stream()
+                && response.getClusterStatus().getServer().getAlertsList().stream()
                         .anyMatch(alert -> alert.getKind().equals("metadata_disk_full"));
     }
 

@@ -41,7 +41,10 @@ final class RedundancyTest {
             MetadataResponse.Builder response = MetadataResponse.newBuilder();
             response.getClusterStatusBuilder().getServerBuilder().setLeaderAddress("meta-" + (memberCount - 1));
             if (index < fullCount) {
-                response.getClusterStatusBuilder().addAlertsBuilder().setKind("metadata_disk_full");
+                response.getClusterStatusBuilder()
+                        .getServerBuilder()
+                        .addAlertsBuilder()
+                        .setKind("metadata_disk_full");
             }
             responsesByAddress.put(address, response.build());
         }
