@@ -13,6 +13,7 @@ import io.leasefs.metadata.log.LogStateMachine;
 import io.leasefs.metadata.wire.LogState;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.AdminRequest;
+import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.Empty;
 import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.SimulatedNode;
@@ -166,14 +167,13 @@ class ReissuedIdTest {
             cluster.runFor(ScenarioFixture.SETTINGS.deadServerTimeout().plusMinutes(1));
         }
 
-        long copyCount = cluster.waitForLeader().describeCluster().getStorage().getIssuedCopyCount();
+        long copyCount = getClusterStatus().getStorage().getIssuedCopyCount();
         lostHolders.forEach(SimulatedNode::crashProcess);
         lostHolders.forEach(SimulatedNode::startProcess);
         cluster.runFor(Duration.ofMinutes(1));
 
         assertThat(cluster.createClient().readFile(PATH)).isEqualTo(expectedBytes);
-        var status =
-                cluster.waitForResult(cluster.createClient().getAsyncClient().getClusterStatus());
+        ClusterStatus status = getClusterStatus();
         assertThat(status.getStorage().getIssuedCopyCount()).isEqualTo(copyCount);
         assertThat(status.getStorage().getMissingChunkCount()).isZero();
         assertThat(status.getStorage().getUnderReplicatedChunkCount()).isZero();
@@ -306,6 +306,10 @@ class ReissuedIdTest {
         cluster.runFor(Duration.ofSeconds(10));
 
         assertThat(cluster.waitForLeader().getStateMachine().getLogState()).isEqualTo(LogState.LOST_ENTRIES);
+    }
+
+    private ClusterStatus getClusterStatus() throws IOException {
+        return cluster.waitForResult(cluster.createClient().getAsyncClient().getClusterStatus());
     }
 
     private ByteString stopNewHoldersAndTakeImage() throws IOException {
