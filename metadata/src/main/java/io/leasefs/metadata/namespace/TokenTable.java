@@ -126,9 +126,14 @@ public final class TokenTable {
                                 && record.getCanWrite()
                                 && entry.prefixes().stream().allMatch(FilePath::isRoot)),
                 "an admin token can create any other token, so its only path prefix must be /");
-        if (record.equals(recordsByName.get(record.getName()))
-                || revokedHashPrefixes.contains(getHashPrefix(record.getSecretHash()))) {
+        if (record.equals(recordsByName.get(record.getName()))) {
             return;
+        }
+        if (revokedHashPrefixes.contains(getHashPrefix(record.getSecretHash()))) {
+            throw LeaseFsException.create(
+                    ErrorCode.ALREADY_EXISTS,
+                    "token \"%s\" was already created with this secret, and has been revoked",
+                    record.getName());
         }
         if (recordsByName.containsKey(record.getName())
                 || record.getName().equals(ROOT_TOKEN_NAME)

@@ -142,7 +142,7 @@ class LogFormatTest {
         driver.reloadState();
 
         assertThat(driver.applyEdit(Edit.newBuilder().setCreateToken(token)).hasFailure())
-                .isFalse();
+                .isEqualTo(expectedTokenCount == 0);
 
         assertThat(driver.getState().getTokens().listTokens("")).hasSize(expectedTokenCount);
     }
