@@ -37,8 +37,10 @@ final class Duplicates {
         return ChunkVersions.getGeneration(replica.getVersion());
     }
 
-    static boolean areOfDifferentGenerations(StoredReplica replica, StoredReplica otherReplica) {
-        return getGeneration(replica) != getGeneration(otherReplica);
+    /** Returns whether two replicas with one chunk id belong to different logs. The order of their versions then means nothing. */
+    static boolean areOfDifferentLogs(StoredReplica replica, StoredReplica otherReplica) {
+        return getGeneration(replica) != getGeneration(otherReplica)
+                || ChunkVersions.areOfDifferentLeases(replica.getVersion(), otherReplica.getVersion());
     }
 
     static boolean isOfDeletedFile(StoredReplica replica) {

@@ -30,9 +30,9 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -118,10 +118,7 @@ public final class ReplicaManager {
     }
 
     private CompletableFuture<FenceResult> runFence(ChunkId chunkId, FenceReplica command) {
-        promoteDuplicate(
-                chunkId,
-                (primary, duplicate) -> Duplicates.areOfDifferentGenerations(primary, duplicate)
-                        && Duplicates.matchesFence(duplicate, command));
+        promoteDuplicate(chunkId, duplicate -> Duplicates.matchesFence(duplicate, command));
         if (table.findReplica(chunkId) instanceof SealedReplica sealed && Duplicates.matchesFence(sealed, command)) {
             return describeSealedReplica(sealed, command, describeFence(chunkId, command));
         }
@@ -145,12 +142,7 @@ public final class ReplicaManager {
     public CompletableFuture<Void> sealReplica(SealReplica command) {
         var chunkId = new ChunkId(command.getFileId(), command.getChunkIndex());
         return operations.submitOperation(chunkId, () -> {
-            // The versions of one lease and its recovery differ by one. A lost log's replica may have any other.
-            promoteDuplicate(
-                    chunkId,
-                    (primary, duplicate) -> duplicate.getVersion() == command.getVersion()
-                            && (Duplicates.areOfDifferentGenerations(primary, duplicate)
-                                    || Math.abs(primary.getVersion() - duplicate.getVersion()) > 1));
+            promoteDuplicate(chunkId, duplicate -> duplicate.getVersion() == command.getVersion());
             OpenReplica replica = table.findOpenReplica(chunkId);
             if (replica == null) {
                 table.publishChange(chunkId);
@@ -199,7 +191,7 @@ public final class ReplicaManager {
             }
             StoredReplica existing = table.findReplica(chunkId);
             OpenReplica open = table.findOpenReplica(chunkId);
-            if (existing != null && (open == null || open.isStale || existing.getVersion() > copy.getVersion())) {
+            if (existing != null && (open == null || open.isStale || isSuperseded(copy, existing))) {
                 return failedFuture(LeaseFsException.create(
                         ErrorCode.ALREADY_EXISTS,
                         "the recovery of chunk %s at version %d has been superseded",
@@ -261,6 +253,12 @@ public final class ReplicaManager {
                     table.putOpenReplica(replica);
                     return completedFuture(replica);
                 });
+    }
+
+    /** A higher version of another lease in the same generation is a lost log's, and supersedes nothing. */
+    private static boolean isSuperseded(UnsealedReplica copy, StoredReplica existing) {
+        return existing.getVersion() > copy.getVersion()
+                && !ChunkVersions.areOfDifferentLeases(existing.getVersion(), copy.getVersion());
     }
 
     private static boolean isReplaceable(OpenReplica existing, ReplicaHeader header) {
@@ -430,12 +428,14 @@ public final class ReplicaManager {
         return demotion;
     }
 
-    /** Lets a matching duplicate displace the primary. Only a leader knows which backup or log it serves. */
-    private void promoteDuplicate(ChunkId chunkId, BiPredicate<StoredReplica, StoredReplica> filter) {
+    /** Lets a matching duplicate displace the primary of another log. Only a leader knows which backup or log it serves. */
+    private void promoteDuplicate(ChunkId chunkId, Predicate<StoredReplica> filter) {
         StoredReplica primary = table.findReplica(chunkId);
         table.listDuplicates(chunkId).stream()
-                .filter(duplicate ->
-                        primary != null && !Duplicates.isOfDeletedFile(duplicate) && filter.test(primary, duplicate))
+                .filter(duplicate -> primary != null
+                        && !Duplicates.isOfDeletedFile(duplicate)
+                        && Duplicates.areOfDifferentLogs(primary, duplicate)
+                        && filter.test(duplicate))
                 .max(Duplicates.PREFERENCE)
                 .ifPresent(duplicate -> {
                     DiskTasks.handleCompletion(loop, makePrimary(duplicate), () -> {});

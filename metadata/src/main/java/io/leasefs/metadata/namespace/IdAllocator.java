@@ -83,22 +83,6 @@ public final class IdAllocator {
         return ChunkVersions.getGeneration(epoch);
     }
 
-    /** Release 0.2.0 gave the chunks of a restored recovery the last epoch of a generation. */
-    public static boolean isLastEpoch(long epoch) {
-        return getEpochGeneration(epoch + 1) != getEpochGeneration(epoch);
-    }
-
-    /**
-     * Returns whether two versions of one generation cannot belong to one chunk, whose replicas have the epoch of its lease or
-     * that of the lease's recovery. Version 0 proves nothing.
-     */
-    public static boolean areOfDifferentLeases(long version, long otherVersion) {
-        return Math.min(version, otherVersion) != 0
-                && getEpochGeneration(version) == getEpochGeneration(otherVersion)
-                && !isLastEpoch(Math.max(version, otherVersion))
-                && Math.abs(version - otherVersion) > 1;
-    }
-
     public static int getIdGeneration(long id) {
         return (int) (id >>> ID_GENERATION_SHIFT);
     }

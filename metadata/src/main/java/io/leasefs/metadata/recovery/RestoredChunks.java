@@ -1,18 +1,18 @@
 package io.leasefs.metadata.recovery;
 
-import static io.leasefs.metadata.namespace.IdAllocator.areOfDifferentLeases;
 import static io.leasefs.metadata.namespace.IdAllocator.getEpochGeneration;
-import static io.leasefs.metadata.namespace.IdAllocator.isLastEpoch;
+import static io.leasefs.protocol.ChunkVersions.areOfDifferentLeases;
+import static io.leasefs.protocol.ChunkVersions.isLastEpoch;
 import static java.util.Objects.requireNonNull;
 
 import io.leasefs.metadata.namespace.FileInode;
-import io.leasefs.metadata.namespace.IdAllocator;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ReportStream;
 import io.leasefs.metadata.report.ServerState;
 import io.leasefs.metadata.report.TrackedReplica;
 import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.ChunkVersions;
 import io.leasefs.protocol.wire.AddChunk;
 import io.leasefs.protocol.wire.ReplicaState;
 import java.util.List;
@@ -117,7 +117,7 @@ final class RestoredChunks {
                 ? writtenVersion
                 : sealedReplicas.stream()
                         .mapToLong(TrackedReplica::getVersion)
-                        .filter(IdAllocator::isLastEpoch)
+                        .filter(ChunkVersions::isLastEpoch)
                         .min();
     }
 

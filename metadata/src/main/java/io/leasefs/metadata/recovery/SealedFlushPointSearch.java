@@ -6,6 +6,7 @@ import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ReportStream;
 import io.leasefs.metadata.report.TrackedReplica;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.PipelineIds;
 import io.leasefs.protocol.wire.FenceResult;
 import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ReplicaState;
@@ -54,7 +55,11 @@ final class SealedFlushPointSearch {
     }
 
     void recordAnswer(FenceResult answer) {
-        if (query == null || query.getChunkIndex() != answer.getChunkIndex() || !answer.getIsPresent()) {
+        // An answer about a pipeline belongs to the fence of an unknown replica with this chunk id.
+        if (query == null
+                || query.getChunkIndex() != answer.getChunkIndex()
+                || !answer.getIsPresent()
+                || answer.getPipelineId() != PipelineIds.MATCH_BY_VERSION) {
             return;
         }
         answers.add(answer.toBuilder().clearIsContinuous().build());

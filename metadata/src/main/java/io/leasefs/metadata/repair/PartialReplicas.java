@@ -1,7 +1,7 @@
 package io.leasefs.metadata.repair;
 
-import static io.leasefs.metadata.namespace.IdAllocator.areOfDifferentLeases;
 import static io.leasefs.metadata.namespace.IdAllocator.getEpochGeneration;
+import static io.leasefs.protocol.ChunkVersions.areOfDifferentLeases;
 
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.SealedExtents;

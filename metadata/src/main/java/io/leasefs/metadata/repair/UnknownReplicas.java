@@ -49,15 +49,23 @@ final class UnknownReplicas {
     /** Records that {@code replicas} are all unknown replicas of the chunk. */
     void updateChunk(ChunkId chunkId, List<TrackedReplica> replicas) {
         countReplicas(chunkId, replicas);
+        // Until the generation is raised, the newest directories may return, and their writers continue.
+        replicas.stream().filter(this::isObsolete).forEach(replica -> fenceReplica(chunkId, replica));
         if (deletableChunkIds.contains(chunkId)) {
             removeReplicas(chunkId, replicas);
         }
     }
 
-    /** Keeps the data and the version, but ends the stream of a writer that sent packets to an unlogged chunk. */
+    /** Ends the stream of a writer that sent packets to an unlogged chunk. */
     void fenceIfWritten(ChunkId chunkId, TrackedReplica replica) {
-        if (replica.hasData()
-                && replica.getState() == ReplicaState.UNSEALED
+        if (replica.hasData()) {
+            fenceReplica(chunkId, replica);
+        }
+    }
+
+    /** Keeps the data and the version. */
+    private void fenceReplica(ChunkId chunkId, TrackedReplica replica) {
+        if (replica.getState() == ReplicaState.UNSEALED
                 && !fencedReplicas.containsEntry(chunkId, replica.stream())
                 && scope.commands()
                         .addFence(replica.stream(), chunkId, replica.report().getPipelineId(), replica.getVersion())) {

@@ -10,6 +10,7 @@ import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.LossCheck;
 import io.leasefs.metadata.wire.Maintenance;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.ChunkVersions;
 import io.leasefs.protocol.LogOrders;
 import io.leasefs.protocol.wire.LogPosition;
 import io.leasefs.protocol.wire.ReplicaState;
@@ -187,7 +188,7 @@ final class LostEditDetector {
         return replica.getState() == ReplicaState.SEALED
                 && chunkIndex < file.extents().getCount()
                 && !file.extents().isEmpty(chunkIndex)
-                && IdAllocator.areOfDifferentLeases(
+                && ChunkVersions.areOfDifferentLeases(
                         replica.getVersion(), file.extents().getVersion(chunkIndex));
     }
 

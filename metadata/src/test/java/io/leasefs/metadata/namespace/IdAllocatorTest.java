@@ -3,6 +3,7 @@ package io.leasefs.metadata.namespace;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.metadata.wire.IdCounters;
+import io.leasefs.protocol.ChunkVersions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -19,8 +20,8 @@ class IdAllocatorTest {
         "1, 0x100000005, false"
     })
     void distinguishesLeasesOfOneGeneration(long version, long otherVersion, boolean isExpected) {
-        assertThat(IdAllocator.areOfDifferentLeases(version, otherVersion)).isEqualTo(isExpected);
-        assertThat(IdAllocator.areOfDifferentLeases(otherVersion, version)).isEqualTo(isExpected);
+        assertThat(ChunkVersions.areOfDifferentLeases(version, otherVersion)).isEqualTo(isExpected);
+        assertThat(ChunkVersions.areOfDifferentLeases(otherVersion, version)).isEqualTo(isExpected);
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.leasefs.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import io.leasefs.chunkserver.store.StoreType;
@@ -16,6 +17,8 @@ import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.Empty;
 import io.leasefs.testkit.ExpectedFailure;
+import io.leasefs.testkit.SimulatedDisk;
+import io.leasefs.testkit.SimulatedHost;
 import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.servers.ClusterOptions;
 import io.leasefs.testkit.servers.SimulatedChunkServer;
@@ -23,6 +26,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -152,20 +156,11 @@ class ReissuedIdTest {
         ByteString oldImage = stopNewHoldersAndTakeImage();
         byte[] lostBytes = writeBytes(cluster.createClient().createFile(PATH), isLostFileClosed);
         long lostEpoch = cluster.getFile(PATH).epoch();
+        cluster.getClients().forEach(SimulatedNode::crashProcess);
         lostHolders.forEach(SimulatedNode::crashProcess);
-        SimulatedClient.BlockingWriter writer;
-        do {
-            cluster.getClients().forEach(SimulatedNode::crashProcess);
-            cluster.restoreBackup(oldImage);
-            writer = cluster.createClient().createFile(PATH);
-        } while ((lostEpoch > cluster.getFile(PATH).epoch()) != isLostEpochHigher);
-        newHolders.forEach(SimulatedNode::startProcess);
-        byte[] expectedBytes = writeBytes(writer, true);
+        byte[] expectedBytes = writeBytes(reissueFileId(oldImage, lostEpoch, isLostEpochHigher), true);
         startLostHoldersAndAcceptLoss();
-        for (SimulatedChunkServer server : newHolders) {
-            server.crashProcess();
-            cluster.runFor(ScenarioFixture.SETTINGS.deadServerTimeout().plusMinutes(1));
-        }
+        moveReplicasToLostHolders();
 
         long copyCount = getClusterStatus().getStorage().getIssuedCopyCount();
         lostHolders.forEach(SimulatedNode::crashProcess);
@@ -181,6 +176,97 @@ class ReissuedIdTest {
             assertThat(ScenarioFixture.findStoredBytes(server, expectedBytes)).isPresent();
             assertThat(ScenarioFixture.findStoredBytes(server, lostBytes)).isPresent();
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void restoreRecoversEitherOpenFileFromSharedHolders(boolean isLostEpochHigher, boolean restoresLostFile)
+            throws IOException {
+        ByteString oldImage = stopNewHoldersAndTakeImage();
+        Map<SimulatedDisk, SimulatedDisk.Snapshot> emptySnapshots = Maps.toMap(
+                newHolders.stream()
+                        .flatMap(server -> server.getDisks().stream())
+                        .toList(),
+                SimulatedDisk::takeSnapshot);
+        SimulatedClient.BlockingWriter lostWriter = cluster.createClient().createFile(PATH);
+        byte[] lostBytes = writeBytes(lostWriter, false);
+        ByteString lostBackup = cluster.takeBackup();
+        lostBytes = Bytes.concat(lostBytes, writeBytes(lostWriter, true));
+        long lostEpoch = cluster.getFile(PATH).epoch();
+        cluster.getClients().forEach(SimulatedNode::crashProcess);
+        lostHolders.forEach(SimulatedNode::crashProcess);
+        SimulatedClient.BlockingWriter writer = reissueFileId(oldImage, lostEpoch, isLostEpochHigher);
+        byte[] newBytes = writeBytes(writer, false);
+        ByteString newBackup = cluster.takeBackup();
+        newBytes = Bytes.concat(newBytes, writeBytes(writer, true));
+        startLostHoldersAndAcceptLoss();
+        moveReplicasToLostHolders();
+        emptySnapshots.forEach(SimulatedDisk::restoreSnapshot);
+        cluster.getClients().forEach(SimulatedNode::crashProcess);
+        lostHolders.forEach(SimulatedNode::crashProcess);
+
+        cluster.restoreBackup(restoresLostFile ? lostBackup : newBackup);
+        cluster.getChunkServers().forEach(SimulatedNode::startProcess);
+        cluster.runFor(Duration.ofMinutes(1));
+
+        assertThat(cluster.isFileClosed(PATH)).isTrue();
+        assertThat(cluster.createClient().readFile(PATH)).isEqualTo(restoresLostFile ? lostBytes : newBytes);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recoveryCopyReplacesEmptyReplicaOfLostLease(boolean isLostEpochHigher) throws IOException {
+        ByteString oldImage = stopNewHoldersAndTakeImage();
+        writeBytes(cluster.createClient().createFile(PATH), false);
+        assertThat(cluster.getFile(PATH).getOpenChunks()).hasSizeGreaterThan(1);
+        long lostEpoch = cluster.getFile(PATH).epoch();
+        cluster.getClients().forEach(SimulatedNode::crashProcess);
+        lostHolders.forEach(SimulatedNode::crashProcess);
+        SimulatedClient.BlockingWriter writer = reissueFileId(oldImage, lostEpoch, isLostEpochHigher);
+        byte[] firstBytes = cluster.generateBytes(ScenarioFixture.CHUNK_BYTES);
+        writer.writeAndFlush(firstBytes);
+        byte[] expectedBytes = Bytes.concat(firstBytes, writeBytes(writer, false));
+        cluster.getClients().forEach(SimulatedNode::crashProcess);
+        newHolders.subList(1, 3).forEach(SimulatedNode::crashProcess);
+
+        SimulatedClient client = startLostHoldersAndAcceptLoss();
+        cluster.runFor(
+                ScenarioFixture.SETTINGS.deadServerTimeout().plus(ScenarioFixture.SETTINGS.partitionHoldTimeout()));
+
+        assertThat(cluster.isFileClosed(PATH)).isTrue();
+        assertThat(client.readFile(PATH)).isEqualTo(expectedBytes);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 0, true", "false, 0, true", "true, 12, true", "false, 12, true", "true, 0, false"})
+    void fencesLostWriterThatReachesNoLeader(boolean isLostEpochHigher, int lostChunkCount, boolean isIdReissued)
+            throws IOException {
+        ByteString oldImage = stopNewHoldersAndTakeImage();
+        SimulatedClient lostClient = cluster.createClient();
+        SimulatedClient.BlockingWriter lostWriter = lostClient.createFile(PATH);
+        lostWriter.writeAndFlush(cluster.generateBytes(lostChunkCount * ScenarioFixture.CHUNK_BYTES));
+        writeBytes(lostWriter, false);
+        long lostEpoch = cluster.getFile(PATH).epoch();
+        List<SimulatedHost> metadataHosts = cluster.getMetadataServers().stream()
+                .map(SimulatedNode::getHost)
+                .toList();
+        cluster.getNetwork().partitionHosts(metadataHosts, List.of(lostClient.getHost()));
+        var partition = cluster.getNetwork()
+                .partitionHosts(
+                        metadataHosts,
+                        lostHolders.stream().map(SimulatedNode::getHost).toList());
+        if (isIdReissued) {
+            writeBytes(reissueFileId(oldImage, lostEpoch, isLostEpochHigher), true);
+        } else {
+            cluster.restoreBackup(oldImage);
+        }
+        writeBytes(lostWriter, false);
+        partition.removePartition();
+        cluster.waitUntil(() -> cluster.waitForLeader().getStateMachine().getLogState() == LogState.LOST_ENTRIES);
+
+        acceptLoss();
+
+        assertThatThrownBy(() -> writeBytes(lostWriter, false)).hasMessageContaining("fenced");
     }
 
     @Test
@@ -331,9 +417,35 @@ class ReissuedIdTest {
         cluster.runFor(Duration.ofSeconds(2));
     }
 
+    /** Starts from {@code image} until the new file's epoch has the expected order to {@code lostEpoch}. */
+    private SimulatedClient.BlockingWriter reissueFileId(ByteString image, long lostEpoch, boolean isLostEpochHigher)
+            throws IOException {
+        while (true) {
+            cluster.restoreBackup(image);
+            SimulatedClient client = cluster.createClient();
+            SimulatedClient.BlockingWriter writer = client.createFile(PATH);
+            if ((lostEpoch > cluster.getFile(PATH).epoch()) == isLostEpochHigher) {
+                newHolders.forEach(SimulatedNode::startProcess);
+                return writer;
+            }
+            client.crashProcess();
+        }
+    }
+
+    private void moveReplicasToLostHolders() {
+        for (SimulatedChunkServer server : newHolders) {
+            server.crashProcess();
+            cluster.runFor(ScenarioFixture.SETTINGS.deadServerTimeout().plusMinutes(1));
+        }
+    }
+
     private SimulatedClient startLostHoldersAndAcceptLoss() throws IOException {
         lostHolders.forEach(SimulatedNode::startProcess);
         cluster.runFor(Duration.ofSeconds(2));
+        return acceptLoss();
+    }
+
+    private SimulatedClient acceptLoss() throws IOException {
         SimulatedClient client = cluster.createClient();
         cluster.waitForResult(client.getAsyncClient()
                 .runAdminCommand(AdminRequest.newBuilder()
