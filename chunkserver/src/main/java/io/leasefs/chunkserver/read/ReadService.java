@@ -161,7 +161,7 @@ public final class ReadService {
         return request.getLength() > 0 && request.getLength() <= Protocols.MAX_READ_BYTES;
     }
 
-    /** A sealed replica has no pipeline id. A generation logs one pipeline per chunk, but the next may reuse the chunk's index. */
+    /** A sealed replica has no pipeline id. A log has one pipeline per chunk, but another generation or a lost log may use the same chunk id. */
     private boolean matchesRequest(StoredReplica replica, ReadRequest request) {
         if (request.getPipelineId() == PipelineIds.MATCH_BY_VERSION) {
             return replica.getVersion() == request.getVersion();
@@ -169,9 +169,10 @@ public final class ReadService {
         return switch (replica) {
             case SealedReplica _ ->
                 ChunkVersions.getGeneration(replica.getVersion())
-                        == (request.getVersion() == 0
-                                ? request.getGrant().getGeneration()
-                                : ChunkVersions.getGeneration(request.getVersion()));
+                                == (request.getVersion() == 0
+                                        ? request.getGrant().getGeneration()
+                                        : ChunkVersions.getGeneration(request.getVersion()))
+                        && !ChunkVersions.areOfDifferentLeases(replica.getVersion(), request.getVersion());
             case UnsealedReplica unsealed -> unsealed.getHeader().pipelineId() == request.getPipelineId();
         };
     }

@@ -7,6 +7,7 @@ import com.google.common.collect.Maps;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import io.leasefs.chunkserver.store.StoreType;
+import io.leasefs.client.read.AsyncReader;
 import io.leasefs.client.simulation.SimulatedClient;
 import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.metadata.image.ImageWriter;
@@ -23,6 +24,7 @@ import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.servers.ClusterOptions;
 import io.leasefs.testkit.servers.SimulatedChunkServer;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -270,6 +272,40 @@ class ReissuedIdTest {
     }
 
     @Test
+    void readsOpenChunkFromItsOwnReplicaWhenDiskWithLostOneReturns() throws IOException {
+        SimulatedCluster twoDiskCluster = SimulatedCluster.startCluster(
+                1,
+                ClusterOptions.DEFAULT.withServerCounts(3, 3).withLayout(2, 3).withStoreType(StoreType.FILE));
+        List<SimulatedChunkServer> servers = twoDiskCluster.getChunkServers();
+        ByteString oldImage = takeImage(twoDiskCluster);
+        byte[] lostBytes = twoDiskCluster.generateBytes(1000);
+        twoDiskCluster.createClient().writeFile(PATH, lostBytes);
+        twoDiskCluster.runFor(Duration.ofMillis(500));
+        twoDiskCluster.getClients().forEach(SimulatedNode::crashProcess);
+        servers.forEach(SimulatedNode::crashProcess);
+        List<SimulatedDisk> lateDisks = servers.stream()
+                .map(server -> ScenarioFixture.findDisk(server, lostBytes))
+                .toList();
+        lateDisks.forEach(disk -> disk.setFailed(true));
+        twoDiskCluster.restoreBackup(oldImage);
+        servers.forEach(SimulatedNode::startProcess);
+        SimulatedClient client = twoDiskCluster.createClient();
+        byte[] expectedBytes = twoDiskCluster.generateBytes(lostBytes.length);
+        client.createFile(PATH).writeAndFlush(expectedBytes);
+        AsyncReader reader =
+                twoDiskCluster.waitForResult(client.getAsyncClient().openFile(PATH));
+
+        // A leader would have the displaced replicas promoted after a moment.
+        twoDiskCluster.getMetadataServers().forEach(SimulatedNode::crashProcess);
+        lateDisks.forEach(disk -> disk.setFailed(false));
+        twoDiskCluster.runFor(Duration.ofSeconds(5));
+
+        var bytes = new byte[expectedBytes.length];
+        twoDiskCluster.waitForResult(reader.read(0, ByteBuffer.wrap(bytes)));
+        assertThat(bytes).isNotEqualTo(lostBytes).isEqualTo(expectedBytes);
+    }
+
+    @Test
     void keepsCorruptReplicasOfLostFile() throws IOException {
         ByteString oldImage = stopNewHoldersAndTakeImage();
         byte[] lostBytes = writeBytes(cluster.createClient().createFile(PATH), true);
@@ -400,6 +436,10 @@ class ReissuedIdTest {
 
     private ByteString stopNewHoldersAndTakeImage() throws IOException {
         newHolders.forEach(SimulatedNode::crashProcess);
+        return takeImage(cluster);
+    }
+
+    private static ByteString takeImage(SimulatedCluster cluster) throws IOException {
         cluster.runFor(Duration.ofSeconds(2));
         ByteString.Output image = ByteString.newOutput();
         ImageWriter.writeImage(cluster.getCommittedState().takeSnapshot(), image);
