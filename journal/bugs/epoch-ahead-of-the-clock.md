@@ -13,10 +13,11 @@ of 2^30 values. Any other file's first grant in the term takes a step of 1/1024 
 a rename cannot move that exemption to another file.
 
 **Cost.** Two fields in an edit. The rule is one of chance, also where a correct clock gave certainty. Two terms give new files the same epoch in 3 of 10^9 cases. If both logs step the
-same file, they collide in about 1 of 10^6 cases, times the number of appends by which the logs differ at a chunk index. The number of files does not raise those chances. The step shrinks
-to 32,768 after about 3,000 terms with an append to one file. Until all metadata servers are upgraded, epochs follow the clock without a step.
+same file, they collide in about 1 of 10^6 cases, times the number of appends by which the logs differ at a chunk index. The number of files does not raise those chances. The step shrinks:
+by calculation the chance doubles with every 470 terms with an append to one file, and is about 1 in 10^4 after 3,000. A constant step would use up the epochs after 1,300. Until all metadata servers are upgraded, epochs follow the clock without a step.
 
 **Rejected.** No allocation until every registered chunk server has been heard would stop all writes after a restart with one rack down, and would miss servers that only the lost log knew.
+Clock bits above random ones do not fit: stored epochs already use 31 of their 32 bits for seconds.
 A logged pipeline id per sealed chunk changes three formats, and triples the four bytes that an image has per chunk.
 
 **Tests.** `ReissuedIdTest.keepsLostAppendsApartIfTheyRanAheadOfTheClockAfterTheCopy` and `keepsLostFileApartIfClockIsSetBackToItsSecond` failed before. A lost epoch is now as often the higher one,

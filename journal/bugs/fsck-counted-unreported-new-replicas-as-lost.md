@@ -13,6 +13,7 @@ hide real losses.
 
 **Cost.** One lookup per member of a new chunk. A replica that is reported and lost before its chunk is logged counts until that
 heartbeat, which takes up to about 2 s. Repair, recovery and maintenance still use reported replicas only.
+The leader computes the counts, so a new `fsck` still shows the race against servers of 0.2.0.
 
 **Tests.** `ClusterHealthTest.newChunksAreHealthyBeforeTheirReplicasAreReported` holds the reports back. The two tests named
 `newChunkIsUnhealthyOnce...` check the other direction.
