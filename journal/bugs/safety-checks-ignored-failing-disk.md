@@ -12,3 +12,16 @@ domain is failing or hung, and checks its chunks again afterwards.
 **Cost.** `maintenance start` waits for such a disk even if no chunk depends on it: 5 s for a failing one, and up to 60 s for a hung one.
 
 **Tests.** `RedundancyTest.failingDiskIsNeitherSafeNorBackFromMaintenance` and `MaintenanceTest.isNotReadyWhileTheOnlyOtherReplicaIsOnAFailingDisk`.
+
+## The moment at which the disk leaves service
+
+**Found by** an independent, model-run test of that fix, on real processes: `maintenance end` exited with 0 in 2 of 8 attempts, and `fsck` then failed.
+
+**Cause.** The leader shows the disk as offline before it has counted the chunks that lost a replica, and `end` acted on one poll. `wait-until-safe` needs 3 s
+without a problem, and a maintenance scans again 2 s after a disk has ceased to be failing, so by reading neither has that window.
+
+**Fix.** With an offline disk in the domain, `end` accepts only a status that it has requested 3 s after it first saw that disk offline.
+
+**Cost.** 3 s for such a domain.
+
+**Tests.** `DistantMemberTest.maintenanceDoesNotEndBeforeTheReplicasOfAFailedDiskAreRemoved` and `maintenanceEndsWithAnOfflineDiskThatNoChunkNeeds`.

@@ -68,6 +68,9 @@ final class MaintenanceCommand {
             name = "end",
             description = "Wait until the chunk servers in maintenance are live, and return them to service.")
     static final class EndCommand extends ConnectedCommand {
+        /** A leader shows a disk as offline before it counts the chunks that have lost a replica with it. */
+        private static final Duration REMOVAL_PERIOD = Duration.ofSeconds(3);
+
         @Option(
                 names = "--now",
                 description = "Do not wait. Servers that stay silent are declared dead after dead.server.timeout.")
@@ -80,22 +83,50 @@ final class MaintenanceCommand {
         void runWithConnection(AdminConnection connection) throws IOException {
             connection.checkPermission(AdminRequest.newBuilder().setEndMaintenanceId(0));
             var deadline = new Deadline(timeout, POLL_INTERVAL);
+            StorageStatus storage = waitForDomain(connection, deadline);
+            if (!storage.hasMaintenance()) {
+                stdout.printLine("No failure domain is in maintenance.");
+                return;
+            }
+            Maintenance maintenance = storage.getMaintenance().getMaintenance();
+            connection.retryCommand(AdminRequest.newBuilder().setEndMaintenanceId(maintenance.getId()), deadline);
+            stdout.printLine("Failure domain %s is in service.", maintenance.getFailureDomain());
+        }
+
+        /** Returns the first status in which the maintenance may end, or has ended. */
+        StorageStatus waitForDomain(AdminConnection connection, Deadline deadline) throws IOException {
+            List<String> knownOfflineDisks = List.of();
+            var removalPeriod = new Deadline(REMOVAL_PERIOD);
             while (true) {
+                boolean isPollAfterPeriod = removalPeriod.hasExpired();
                 StorageStatus storage = connection.waitForLeader().getStorage();
-                if (!storage.hasMaintenance()) {
-                    stdout.printLine("No failure domain is in maintenance.");
-                    return;
+                if (isImmediate || !storage.hasMaintenance()) {
+                    return storage;
                 }
-                Maintenance maintenance = storage.getMaintenance().getMaintenance();
-                List<String> problems = Redundancy.listMaintenanceProblems(storage, maintenance.getFailureDomain());
-                if (isImmediate || problems.isEmpty()) {
-                    connection.retryCommand(
-                            AdminRequest.newBuilder().setEndMaintenanceId(maintenance.getId()), deadline);
-                    stdout.printLine("Failure domain %s is in service.", maintenance.getFailureDomain());
-                    return;
+                String domain = storage.getMaintenance().getMaintenance().getFailureDomain();
+                List<String> problems = Redundancy.listMaintenanceProblems(storage, domain);
+                List<String> offlineDisks = listOfflineDisks(storage, domain);
+                if (!knownOfflineDisks.containsAll(offlineDisks)) {
+                    removalPeriod = new Deadline(REMOVAL_PERIOD);
+                    isPollAfterPeriod = false;
+                }
+                knownOfflineDisks = offlineDisks;
+                if (problems.isEmpty()) {
+                    if (offlineDisks.isEmpty() || isPollAfterPeriod) {
+                        return storage;
+                    }
+                    problems = List.of("disks %s are offline".formatted(offlineDisks));
                 }
                 deadline.waitForNextPoll(String.join("; ", problems) + "; --now ends the maintenance without them");
             }
+        }
+
+        private static List<String> listOfflineDisks(StorageStatus storage, String domain) {
+            return storage.getServersList().stream()
+                    .filter(server -> server.getFailureDomain().equals(domain))
+                    .flatMap(server ->
+                            server.getFailedDisksList().stream().map(disk -> disk + " of " + server.getName()))
+                    .toList();
         }
     }
 }

@@ -3,6 +3,7 @@ package io.leasefs.cli.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.leasefs.cli.common.Deadline;
 import io.leasefs.client.ClientConfig;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.runtime.ConnectionListener;
@@ -10,6 +11,7 @@ import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.transport.EventLoopPool;
 import io.leasefs.protocol.transport.PortRange;
 import io.leasefs.protocol.transport.SocketNetwork;
+import io.leasefs.protocol.wire.ChunkServerStatus;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.MetadataRequest;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -114,6 +117,53 @@ final class DistantMemberTest {
                             .describeProblems())
                     .contains("did not answer within 300ms");
         }
+    }
+
+    @Test
+    void maintenanceDoesNotEndBeforeTheReplicasOfAFailedDiskAreRemoved() throws IOException {
+        // The second poll shows the disk as offline, and only the third shows its chunks as under-replicated.
+        startLeaderInMaintenance(pollIndex -> pollIndex < 2 ? 0 : 1);
+
+        try (var connection = new AdminConnection(config)) {
+            assertThatThrownBy(() -> new MaintenanceCommand.EndCommand()
+                            .waitForDomain(connection, new Deadline(Duration.ofSeconds(5))))
+                    .hasMessageContaining("are offline");
+        }
+    }
+
+    @Test
+    void maintenanceEndsWithAnOfflineDiskThatNoChunkNeeds() throws IOException {
+        startLeaderInMaintenance(_ -> 0);
+
+        try (var connection = new AdminConnection(config)) {
+            assertThat(new MaintenanceCommand.EndCommand()
+                            .waitForDomain(connection, new Deadline(Duration.ofMinutes(1)))
+                            .hasMaintenance())
+                    .isTrue();
+        }
+    }
+
+    /** The domain's disk is failing in the first poll, and offline in the later ones. */
+    private void startLeaderInMaintenance(IntUnaryOperator underReplicatedChunkCount) throws IOException {
+        String address = addresses.getFirst();
+        IntFunction<MetadataResponse> response = pollIndex -> {
+            ClusterStatus.Builder status = ClusterStatus.newBuilder();
+            status.getServerBuilder()
+                    .setAddress(address)
+                    .addMemberAddresses(address)
+                    .setIsLeader(true);
+            StorageStatus.Builder storage = status.getStorageBuilder()
+                    .setIsViewComplete(true)
+                    .setUnderReplicatedChunkCount(underReplicatedChunkCount.applyAsInt(pollIndex));
+            storage.getMaintenanceBuilder().getMaintenanceBuilder().setFailureDomain("rack-1");
+            storage.addServersBuilder()
+                    .setFailureDomain("rack-1")
+                    .setState(ChunkServerStatus.State.LIVE)
+                    .setHasFailingDisk(pollIndex == 0)
+                    .addAllFailedDisks(pollIndex == 0 ? List.of() : List.of("/mnt/disk-1"));
+            return MetadataResponse.newBuilder().setClusterStatus(status).build();
+        };
+        startMember(address, response, _ -> Duration.ZERO);
     }
 
     private void startMembers(String leaderAddress) throws IOException {
