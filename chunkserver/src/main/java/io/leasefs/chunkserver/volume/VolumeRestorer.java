@@ -2,6 +2,7 @@ package io.leasefs.chunkserver.volume;
 
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.store.StoredReplica;
+import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.disk.AttachedDisk;
 import io.leasefs.protocol.runtime.EventLoop;
 import java.io.IOException;
@@ -19,6 +20,9 @@ final class VolumeRestorer {
     private static final Logger LOG = LoggerFactory.getLogger(VolumeRestorer.class);
     private static final long POLL_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long MAX_BACKOFF_NANOS = Duration.ofMinutes(5).toNanos();
+
+    /** Counts from the first failed check. The leader purges the trash for the space of a disk that is not back within the grace. */
+    private static final long MAX_FIRST_POLL_NANOS = Protocols.DISK_OUTAGE_GRACE.toNanos() / 2;
 
     /** A disk that fails sooner after its return continues its last outage, with that start time and backoff. */
     private static final long STABLE_PERIOD_NANOS = Duration.ofMinutes(10).toNanos();
@@ -49,15 +53,16 @@ final class VolumeRestorer {
             outageStartNanos = loop.getNanoTime();
             backoffNanos = 0;
         }
-        retryAfterRelease(failedVolume, failedVolume);
+        retryAfterRelease(failedVolume, failedVolume, MAX_FIRST_POLL_NANOS - failedVolume.getOutageNanos());
     }
 
     /** Loading reads much and may fail every time, so it backs off. Polling a missing disk is cheap, and does not. */
-    private void retryAfterRelease(Volume failedVolume, Volume lastUser) {
+    private void retryAfterRelease(Volume failedVolume, Volume lastUser, long maxDelayNanos) {
         long delayNanos = Math.max(POLL_INTERVAL_NANOS, backoffNanos);
         backoffNanos = Math.min(2 * delayNanos, MAX_BACKOFF_NANOS);
+        long pollDelayNanos = Math.clamp(maxDelayNanos, POLL_INTERVAL_NANOS, delayNanos);
         DiskTasks.handleCompletion(
-                loop, lastUser.releaseDisk(), () -> loop.schedule(delayNanos, () -> pollDisk(failedVolume)));
+                loop, lastUser.releaseDisk(), () -> loop.schedule(pollDelayNanos, () -> pollDisk(failedVolume)));
     }
 
     private void pollDisk(Volume failedVolume) {
@@ -88,7 +93,7 @@ final class VolumeRestorer {
                     lastProblem = "";
                     volumes.replaceVolume(failedVolume, volume, replicas);
                 },
-                _ -> retryAfterRelease(failedVolume, volume));
+                _ -> retryAfterRelease(failedVolume, volume, MAX_BACKOFF_NANOS));
     }
 
     private void logProblem(IOException error) {

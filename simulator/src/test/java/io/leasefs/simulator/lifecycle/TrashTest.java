@@ -18,6 +18,7 @@ import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.TrashEntryStatus;
 import io.leasefs.testkit.Envelope;
 import io.leasefs.testkit.ExpectedFailure;
+import io.leasefs.testkit.MessageRewriter;
 import io.leasefs.testkit.MessageRule;
 import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.servers.ClusterOptions;
@@ -430,6 +431,27 @@ final class TrashTest extends LifecycleFixture {
         for (int count = 0; count < 2; count++) {
             enlargedServer.getDisks().forEach(disk -> disk.setFailed(true));
             cluster.runFor(Duration.ofSeconds(outageSeconds));
+            enlargedServer.getDisks().forEach(disk -> disk.setFailed(false));
+            cluster.runFor(Duration.ofSeconds(14));
+        }
+
+        assertThat(listTrash("/")).hasSize(30);
+    }
+
+    /** Each outage doubles the delay before the disk is loaded again. The other servers take no copy, so that they stay below the threshold. */
+    @Test
+    void evictsNothingDuringManyShortOutagesOfTheDiskWithTheFreeSpace() throws IOException {
+        SimulatedChunkServer enlargedServer = fillTrashWithSpaceOnOneServer();
+        cluster.getNetwork()
+                .rewriteMessages(delivery -> List.of(
+                        delivery.message() instanceof ReportCommand command
+                                ? new MessageRewriter.Delivery(
+                                        command.toBuilder().clearCopies().build(), delivery.payload())
+                                : delivery));
+
+        for (int count = 0; count < 8; count++) {
+            enlargedServer.getDisks().forEach(disk -> disk.setFailed(true));
+            cluster.runFor(Duration.ofSeconds(8));
             enlargedServer.getDisks().forEach(disk -> disk.setFailed(false));
             cluster.runFor(Duration.ofSeconds(14));
         }
