@@ -39,7 +39,7 @@ misses the backup that lists the chunk as sealed.
 (`CheckedGenerations`), so a rolled-back or returning disk is checked, and a restarted one is not. Heartbeats carry the lowest checked generation. Until it is current,
 `wait-until-safe` waits, and `fsck` fails for the chunks on that server. A replica whose index cannot be read is verified and read again, where it used to be skipped.
 
-**Cost.** Those two commands wait or fail for the length of one pass after each restore or accepted loss of metadata, and while a restored file is stuck in recovery.
+**Cost.** Those two commands wait or fail for the length of one pass after each restore or accepted loss of metadata.
 Five fields in the protocols, and one empty file per disk and generation.
 
 **Tests.** `RestoreTest.reportsUncheckedReplicasUntilAShortOneIsFound`, `restartsDoNotRepeatAFinishedCheckButARolledBackDiskDoes` and
@@ -51,6 +51,36 @@ An independent, model-run test of this fix found two ways in which the pass neve
 
 **Still open.** The short replica is replaced only when the pass reaches it (`shortSealedReplicaDoesNotCountBehindManyNewerReplicas`, an expected failure). Only a replica's
 index has its extent, so finding it sooner needs more disk reads per second, or the new catalog that was rejected above.
+
+## One stuck file failed `fsck` for others
+
+**Found by** the same model-run test: 30 s after a restore, `fsck` failed for an intact file on the servers of a file that was stuck in recovery.
+
+**Cause.** The leader answers a pass only once it has compared every extent, and that of a chunk in recovery has nothing to be compared with. An earlier answer would store the marker too soon.
+
+**Fix.** Once a pass has delivered its extents, `fsck` counts only the chunks whose extents are pending, unless a disk of that server has failed or returned since.
+While the file is stuck, a failover or a new connection still repeats the pass.
+
+**Test.** `fileThatIsStuckInRecoveryLeavesOtherFilesChecked`.
+
+## Replicas that counted as checked
+
+**Found by** the same model-run test: the first on real processes, the others by reading. The simulator reproduced all three.
+
+| cause | fix | test |
+|---|---|---|
+| A server of 0.2.0 sends no checked generation, and counted as checked | `fsck` counts its replicas as unchecked | `replicasOnAServerOfAnOlderReleaseAreUnchecked` |
+| `fsck` examined only the chunks with exactly three sealed holders | it examines all sealed chunks | `reportsUncheckedReplicasOfAChunkWithFourHolders` |
+| A pass omits duplicates. A restart promoted a short one on a disk with a marker, and it counted for good | a disk with a sealed duplicate of its primary's version gets no marker, so a restart repeats its pass | `shortDuplicateIsCheckedAfterARestartHasPromotedIt` |
+
+**Cost.** During the upgrade of a cluster that was ever restored, `fsck` fails for the chunks from before the restore until their servers are upgraded and checked.
+A disk that had such a duplicate at the end of its pass makes another pass after its next restart.
+
+A duplicate that a replica of another version has displaced does not withhold the marker, because such duplicates can stay for years. If the log needs it, the leader promotes it
+and its extent is reported. By reading, a short one escapes that if its primary's disk is lost in a restart before then. That was not reproduced.
+
+**Still open.** `wait-until-safe` does not wait for a server of 0.2.0 (`serverOfAnOlderReleaseIsUncheckedAfterARestoreByThisRelease`, an expected failure). That server never makes a pass, so
+the wait would block the rolling upgrade of every cluster that was ever restored. Waiting only after a restore by a newer release needs a new field in the log and the image, which was not attempted.
 
 ## A full server
 

@@ -79,7 +79,8 @@ final class CheckedGenerations {
         return generationsByVolume.getOrDefault(volume, 0);
     }
 
-    private void setGeneration(Volume volume, int generation) {
+    /** Lasts until the next restart, unless the disk has a marker. */
+    void setGeneration(Volume volume, int generation) {
         generationsByVolume.keySet().removeIf(Volume::isFailed);
         generationsByVolume.merge(volume, generation, Math::max);
     }

@@ -4,6 +4,7 @@ import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.replica.ReplicaTable;
 import io.leasefs.chunkserver.store.DamagedReplicaException;
 import io.leasefs.chunkserver.store.SealedReplica;
+import io.leasefs.chunkserver.store.StoredReplica;
 import io.leasefs.chunkserver.volume.Volume;
 import io.leasefs.chunkserver.volume.VolumeSet;
 import io.leasefs.protocol.ChunkId;
@@ -81,13 +82,38 @@ final class ExtentReporter {
 
     void finishCheck(long finishedCheckId) {
         if (phase == Phase.AWAITING_ANSWER && finishedCheckId == checkId) {
-            checkedVolumes.forEach(volume -> service.checkedGenerations.storeMarker(volume, generation));
+            List<Volume> volumesWithDuplicates = listVolumesWithUncheckedDuplicates();
+            for (Volume volume : checkedVolumes) {
+                if (volumesWithDuplicates.contains(volume)) {
+                    service.checkedGenerations.setGeneration(volume, generation);
+                } else {
+                    service.checkedGenerations.storeMarker(volume, generation);
+                }
+            }
             phase = Phase.IDLE;
         }
     }
 
     void stop() {
         isStopped = true;
+    }
+
+    /** A check omits duplicates, and a restart can promote one in place of a primary with the same version. */
+    private List<Volume> listVolumesWithUncheckedDuplicates() {
+        return table.listNonCurrentChunkIds().stream()
+                .flatMap(chunkId -> table.listDuplicates(chunkId).stream())
+                .filter(this::isUncheckedDuplicate)
+                .map(volumes::getVolume)
+                .distinct()
+                .toList();
+    }
+
+    private boolean isUncheckedDuplicate(StoredReplica duplicate) {
+        StoredReplica primary = table.findReplica(duplicate.getChunkId());
+        return duplicate instanceof SealedReplica sealed
+                && !sealed.isCorrupt()
+                && ChunkVersions.getGeneration(sealed.getVersion()) < generation
+                && (primary == null || primary.getVersion() == sealed.getVersion());
     }
 
     private void queueReplica(SealedReplica replica) {

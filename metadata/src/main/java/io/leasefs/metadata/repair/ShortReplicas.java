@@ -59,6 +59,10 @@ final class ShortReplicas {
         results.getSealedExtentsList().forEach(report -> checkExtent(new SealedExtent(stream, report)));
         if (results.hasExtentCheckId()) {
             unansweredCheckIdsByStream.put(stream, results.getExtentCheckId());
+            stream.recordExtentPass(
+                    scope.term().getGeneration(),
+                    chunkId ->
+                            pendingExtents.containsKey(new ReplicaKey(stream, chunkId.fileId(), chunkId.chunkIndex())));
         }
     }
 
@@ -71,9 +75,11 @@ final class ShortReplicas {
                 .removeIf(entry -> !entry.getKey().isOpen() || tryAnswerCheck(entry.getKey(), entry.getValue()));
     }
 
+    /** Omits the servers of a release before 0.3.0, because a wait for them would block their rolling upgrade. */
     int countUncheckedServers() {
         return (int) scope.directory().getServers().stream()
                 .filter(server -> server.isResponsive()
+                        && server.getUsage().hasCheckedGeneration()
                         && server.getCheckedGeneration() < scope.term().getGeneration())
                 .count();
     }

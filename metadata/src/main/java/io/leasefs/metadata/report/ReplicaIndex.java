@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -135,17 +136,18 @@ public final class ReplicaIndex {
         return chunkIndexes;
     }
 
-    /** Counts the {@code chunkIndexes} of {@code file} with a replica from before a restore whose server is still checking its lengths. */
-    public int countUncheckedChunks(FileInode file, BitSet chunkIndexes) {
+    /** Counts the sealed chunks of {@code file} with a replica from before a restore whose length is unchecked. */
+    public int countUncheckedChunks(FileInode file) {
         int generation = state.getIdAllocator().getGeneration();
         if (!directory.mayHaveUncheckedServer(generation)) {
             return 0;
         }
-        return (int) chunkIndexes.stream()
-                .filter(index -> index < file.extents().getCount()
+        return (int) IntStream.range(0, file.extents().getCount())
+                .filter(index -> !file.extents().isEmpty(index)
                         && ChunkVersions.getGeneration(file.extents().getVersion(index)) < generation)
-                .filter(index -> getReplicas(new ChunkId(file.id(), index)).sealedHolders().stream()
-                        .anyMatch(holder -> holder.getServer().getCheckedGeneration() < generation))
+                .mapToObj(index -> new ChunkId(file.id(), index))
+                .filter(chunkId -> getReplicas(chunkId).sealedHolders().stream()
+                        .anyMatch(holder -> holder.isResponsive() && !holder.isReplicaChecked(chunkId, generation)))
                 .count();
     }
 

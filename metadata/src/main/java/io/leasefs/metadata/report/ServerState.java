@@ -62,9 +62,9 @@ public final class ServerState implements PlacementCandidate {
         return usage;
     }
 
-    /** Returns the generation whose leader has checked the lengths of the server's replicas. A release before 0.3.0 has no check to wait for. */
+    /** Returns the generation whose leader has checked the lengths of the server's replicas. It is 0 for a release before 0.3.0, which makes no check. */
     public int getCheckedGeneration() {
-        return usage.hasCheckedGeneration() ? usage.getCheckedGeneration() : Integer.MAX_VALUE;
+        return usage.getCheckedGeneration();
     }
 
     @Override

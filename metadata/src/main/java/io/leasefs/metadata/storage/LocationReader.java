@@ -61,7 +61,7 @@ public final class LocationReader {
         BitSet healthyChunks = replicas.findHealthyChunks(file.id());
         FileHealth.Builder health = FileHealth.newBuilder()
                 .setChunkCount(healthyChunks.cardinality())
-                .setUncheckedChunkCount(replicas.countUncheckedChunks(file, healthyChunks));
+                .setUncheckedChunkCount(replicas.countUncheckedChunks(file));
         for (int chunkIndex = healthyChunks.nextClearBit(0);
                 chunkIndex < file.extents().getCount();
                 chunkIndex = healthyChunks.nextClearBit(chunkIndex + 1)) {

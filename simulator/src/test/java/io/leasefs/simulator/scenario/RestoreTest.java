@@ -28,6 +28,7 @@ import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.ReadBackup;
 import io.leasefs.protocol.wire.ReadRequest;
 import io.leasefs.protocol.wire.ReportCommand;
+import io.leasefs.protocol.wire.ReportMessage;
 import io.leasefs.testkit.Envelope;
 import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.MessageRewriter;
@@ -47,6 +48,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
@@ -82,6 +84,8 @@ class RestoreTest {
     private SimulatedClient.BlockingWriter writer;
     private byte[] writtenBytes = {};
     private boolean areSealsLost;
+    private Consumer<ReportCommand.Builder> commandRewriter = _ -> {};
+    private Consumer<ReportMessage.Builder> messageRewriter = _ -> {};
 
     @Test
     void recoversSealedReplicasOnDisksThatReturnLate() throws IOException {
@@ -972,8 +976,158 @@ class RestoreTest {
         assertThat(getStatus().getStorage().getUncheckedServerCount()).isZero();
     }
 
+    @Test
+    void fileThatIsStuckInRecoveryLeavesOtherFilesChecked() throws IOException {
+        startCluster(1, OPTIONS.withServerCounts(1, 3));
+        writerClient.writeFile("/other", cluster.generateBytes(1000));
+        writer = writerClient.createFile(PATH);
+        flushBytes(1000);
+        ByteString backup = cluster.takeBackup();
+        flushBytes(1000);
+        closeAndBackUp();
+        cluster.getChunkServers().forEach(server -> flipBit(server, 1000));
+        cluster.getChunkServers().forEach(SimulatedNode::restartProcess);
+
+        cluster.restoreBackup(backup);
+        runForSeconds(30);
+        client = cluster.createClient();
+
+        assertThat(cluster.isFileClosed(PATH)).isFalse();
+        assertThat(getHealth("/other").getUncheckedChunkCount()).isZero();
+    }
+
+    @Test
+    void reportsUncheckedReplicasOfAChunkWithFourHolders() throws IOException {
+        startCluster(1, OPTIONS.withServerCounts(1, 4));
+        writerClient.writeFile(PATH, cluster.generateBytes(1000));
+        runForSeconds(2);
+        var chunkId = new ChunkId(cluster.getFile(PATH).id(), 0);
+        SimulatedChunkServer server = cluster.listSealedReplicaHolders(chunkId).getFirst();
+        server.crashProcess();
+        runForSeconds(2 * SETTINGS.deadServerTimeout().toSeconds());
+        rewriteReports(ReportCommand.Builder::clearDeletes, _ -> {});
+        server.startProcess();
+        runForSeconds(10);
+        ByteString backup = cluster.takeBackup();
+        rewriteReports(ReportCommand.Builder::clearDeletes, message -> {
+            if (message.hasFenceResults()) {
+                message.getFenceResultsBuilder().clearExtentCheckId();
+            }
+        });
+
+        restoreBackup(backup);
+
+        assertThat(cluster.listSealedReplicaHolders(chunkId)).hasSize(4);
+        assertThat(getHealth().getUncheckedChunkCount()).isOne();
+    }
+
+    @Test
+    void replicasOnAServerOfAnOlderReleaseAreUnchecked() throws IOException {
+        restoreWithServersThatMakeNoCheck();
+
+        assertThat(getHealth().getUncheckedChunkCount()).isOne();
+    }
+
+    @Test
+    @ExpectedFailure("wait-until-safe does not wait for a chunk server of 0.2.0, which never checks its replicas")
+    void serverOfAnOlderReleaseIsUncheckedAfterARestoreByThisRelease() throws IOException {
+        restoreWithServersThatMakeNoCheck();
+
+        assertThat(getStatus().getStorage().getUncheckedServerCount()).isPositive();
+    }
+
+    private void restoreWithServersThatMakeNoCheck() throws IOException {
+        startCluster(1, OPTIONS.withServerCounts(1, 3));
+        writerClient.writeFile(PATH, cluster.generateBytes(1000));
+        runForSeconds(2);
+        rewriteReports(_ -> {}, message -> {
+            if (message.hasHeartbeat()) {
+                message.getHeartbeatBuilder().getUsageBuilder().clearCheckedGeneration();
+            } else if (message.hasFenceResults()) {
+                message.getFenceResultsBuilder().clearSealedExtents().clearExtentCheckId();
+            }
+        });
+        restoreBackup(cluster.takeBackup());
+    }
+
+    /** A copy replaces the short replica while its disk is offline. That disk returns, and is the only one after a restart. */
+    @Test
+    void shortDuplicateIsCheckedAfterARestartHasPromotedIt() throws IOException {
+        startCluster(1, OPTIONS.withServerCounts(1, 3).withLayout(2, 3));
+        setFailed(listDisks(1), true);
+        ShortReplica replica = createShortReplica(0);
+        SimulatedChunkServer server = replica.server();
+        setFailed(listDisks(1), false);
+        server.getDisks().getFirst().setFailed(true);
+        restoreBackup(replica.backup());
+        runForSeconds(4 * SETTINGS.deadServerTimeout().toSeconds());
+        assertThat(cluster.isFullyReplicated(PATH)).isTrue();
+        rewriteReports(ReportCommand.Builder::clearDeletes, _ -> {});
+        server.getDisks().getFirst().setFailed(false);
+        runForSeconds(30);
+        assertThat(getStatus().getStorage().getUncheckedServerCount()).isZero();
+
+        server.crashProcess();
+        server.getDisks().getLast().setFailed(true);
+        rewriteReports(_ -> {}, _ -> {});
+        server.startProcess();
+        runForSeconds(4 * SETTINGS.deadServerTimeout().toSeconds());
+
+        byte[] lastBytes = Arrays.copyOfRange(writtenBytes, replica.endOffset() - PATTERN_BYTES, replica.endOffset());
+        SimulatedDisk disk = server.getDisks().getFirst();
+        assertThat(disk.listFileSizes().keySet()).anyMatch(path -> Bytes.indexOf(disk.readFile(path), lastBytes) >= 0);
+    }
+
+    @Test
+    @ExpectedFailure(
+            "a recovery waits for a copy of a last packet that only an unsealed replica holds, if the sealed ones lack their index")
+    void recoversLastPacketFromAnUnsealedReplicaIfTheSealedOnesLackTheirIndex() throws IOException {
+        startCluster(1, OPTIONS.withServerCounts(1, 3));
+        writer = writerClient.createFile(PATH);
+        flushBytes(1000);
+        ByteString backup = cluster.takeBackup();
+        flushBytes(1000);
+        List<SimulatedChunkServer> pipeline = cluster.getPipeline(PATH);
+        pipeline.getLast().crashProcess();
+        closeAndBackUp();
+        damageIndexes(pipeline.subList(0, 2), SimulatedDisk::flipBit);
+        pipeline.subList(0, 2).forEach(server -> flipBit(server, 1000));
+        pipeline.subList(0, 2).forEach(SimulatedNode::restartProcess);
+
+        cluster.restoreBackup(backup);
+        pipeline.getLast().startProcess();
+        runForSeconds(120);
+
+        assertThat(cluster.isFileClosed(PATH)).isTrue();
+        assertThat(readRecoveredFile()).isEqualTo(writtenBytes);
+    }
+
+    private void rewriteReports(
+            Consumer<ReportCommand.Builder> commandRewriter, Consumer<ReportMessage.Builder> messageRewriter) {
+        this.commandRewriter = commandRewriter;
+        this.messageRewriter = messageRewriter;
+    }
+
+    private MessageRewriter.Delivery rewriteDelivery(MessageRewriter.Delivery delivery) {
+        if (delivery.message() instanceof ReportCommand command) {
+            ReportCommand.Builder builder = command.toBuilder();
+            commandRewriter.accept(areSealsLost ? builder.clearSeals() : builder);
+            return new MessageRewriter.Delivery(builder.build(), delivery.payload());
+        }
+        if (delivery.message() instanceof ReportMessage message) {
+            ReportMessage.Builder builder = message.toBuilder();
+            messageRewriter.accept(builder);
+            return new MessageRewriter.Delivery(builder.build(), delivery.payload());
+        }
+        return delivery;
+    }
+
     private FileHealth getHealth() throws IOException {
-        return cluster.waitForResult(client.getAsyncClient().listDirectoryPage(PATH, "", 1, true))
+        return getHealth(PATH);
+    }
+
+    private FileHealth getHealth(String path) throws IOException {
+        return cluster.waitForResult(client.getAsyncClient().listDirectoryPage(path, "", 1, true))
                 .entries()
                 .getFirst()
                 .health();
@@ -986,11 +1140,17 @@ class RestoreTest {
         assertIsReplaced(replica);
     }
 
-    /** The replica of chunk 0 on {@code server} ends before {@code endOffset}. */
-    private record ShortReplica(SimulatedChunkServer server, int endOffset) {}
+    /** The replica of chunk 0 on {@code server} ends before {@code endOffset}, which {@code backup} lists. */
+    private record ShortReplica(SimulatedChunkServer server, int endOffset, ByteString backup) {}
 
     private ShortReplica restoreWithShortReplica(int newerFileCount) throws IOException {
         startCluster(1, OPTIONS.withServerCounts(1, 3));
+        ShortReplica replica = createShortReplica(newerFileCount);
+        restoreBackup(replica.backup());
+        return replica;
+    }
+
+    private ShortReplica createShortReplica(int newerFileCount) throws IOException {
         writer = writerClient.createFile(PATH);
         flushBytes(1000);
         for (int index = 0; index < newerFileCount; index++) {
@@ -1011,9 +1171,7 @@ class RestoreTest {
         server.startProcess();
         restoreBackup(olderBackup);
         assertThat(client.readFile(PATH)).hasSize(1000);
-
-        restoreBackup(newerBackup);
-        return new ShortReplica(server, endOffset);
+        return new ShortReplica(server, endOffset, newerBackup);
     }
 
     private void assertIsReplaced(ShortReplica replica) {
@@ -1577,12 +1735,7 @@ class RestoreTest {
 
     private void startCluster(long seed, ClusterOptions options) {
         cluster = SimulatedCluster.startCluster(seed, options.withStoreType(storeType));
-        cluster.getNetwork()
-                .rewriteMessages(delivery -> List.of(
-                        areSealsLost && delivery.message() instanceof ReportCommand command
-                                ? new MessageRewriter.Delivery(
-                                        command.toBuilder().clearSeals().build(), delivery.payload())
-                                : delivery));
+        cluster.getNetwork().rewriteMessages(delivery -> List.of(rewriteDelivery(delivery)));
         writerClient = cluster.createClient();
     }
 

@@ -1,0 +1,12 @@
+# A restored file stays in recovery although each packet is intact somewhere
+
+**Found by** an independent, model-run test of restores with random damage, on real processes, in 5 to 7 of 100 files. One of three servers was down at the close, so its replica is unsealed.
+Both sealed replicas have a damaged index and a damaged last packet, which the unsealed one holds. No byte is lost: `accept-data-loss` closes the file with all of them.
+
+**Cause.** Without an index a sealed replica ends at its last intact packet, so nothing proves that the lost log showed the packet after it. `FileRecovery.replicateExtents` therefore requires a second holder.
+The copy may not replace a sealed replica, and with three servers it has no other target.
+
+**Still open.** No fix was attempted. A close without the copy could show unacknowledged bytes that one disk holds. A copy onto a sealed holder would displace packets that may be the only intact ones,
+and would have to merge sources of two versions.
+
+**Test.** `RestoreTest.recoversLastPacketFromAnUnsealedReplicaIfTheSealedOnesLackTheirIndex`, an expected failure.
