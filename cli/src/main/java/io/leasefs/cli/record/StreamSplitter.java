@@ -226,6 +226,7 @@ final class StreamSplitter {
             if (isReported && !isComplete && discardedBytes == 0 && stream.scanner.mayEndInsideFrame()) {
                 Recorder.reportUnconfirmedEnd();
             }
+            promoteRemainder(stream);
             spool.endLiveSegment(stream.segment, endOffset);
             stream = null;
         }
@@ -238,7 +239,12 @@ final class StreamSplitter {
     /** Like {@link #endInput}, for a process that reads no input. A later recorder can still continue the stream. */
     synchronized void suspendInput() throws IOException {
         scanNewBytes(monotonicMillis.getAsLong(), true);
-        stopAtOffset(stream == null ? 0 : getStreamEndOffset(stream, false));
+        long endOffset = 0;
+        if (stream != null) {
+            endOffset = getStreamEndOffset(stream, false);
+            promoteRemainder(stream);
+        }
+        stopAtOffset(endOffset);
         endInput(false);
     }
 
@@ -327,8 +333,9 @@ final class StreamSplitter {
         }
         long streamStartOffset =
                 start.getHeader().isEmpty() ? start.getOffset() : live.segment.record.getStreamStartOffset();
-        Segment segment = spool.replaceLiveSegment(
-                live.segment, getStreamEndOffset(live, false), createRecord(start, streamStartOffset));
+        long endOffset = getStreamEndOffset(live, false);
+        promoteRemainder(live);
+        Segment segment = spool.replaceLiveSegment(live.segment, endOffset, createRecord(start, streamStartOffset));
         if (start.getOffset() < restartOffset) {
             // The end of the spool may have another gap.
             restoreStream(segment, restartOffset);
@@ -428,7 +435,26 @@ final class StreamSplitter {
     }
 
     private static long getStreamEndOffset(LiveStream live, boolean isComplete) {
-        return isComplete || !live.scanner.isTruncated() ? live.scanner.getOffset() : live.scanner.getBoundary();
+        SegmentRecord record = live.segment.record;
+        // A stop cuts a remainder at any offset, and MP4 counts as truncated only after its header.
+        boolean isCut = live.scanner.isTruncated()
+                || record.getIsRemainder()
+                || (live.isRestored
+                        && hasElements(live.scanner.getFormat())
+                        && live.scanner.getBoundary() <= record.getStreamStartOffset());
+        return isComplete || !isCut ? live.scanner.getOffset() : live.scanner.getBoundary();
+    }
+
+    /** Makes a restored remainder a segment to upload if it has a boundary beyond its start and the previous file's end. */
+    private void promoteRemainder(LiveStream live) {
+        SegmentRecord record = live.segment.record;
+        if (live.isRestored
+                && record.getIsRemainder()
+                && !record.getFollowsGap()
+                && live.scanner.getBoundary()
+                        > Math.max(record.getStart().getOffset(), record.getPreviousEndOffset())) {
+            spool.changeRecord(live.segment, SegmentRecord.Builder::clearIsRemainder);
+        }
     }
 
     private void startSegment(LiveStream live, EntryPoint entryPoint) {

@@ -1,6 +1,7 @@
 package io.leasefs.cli.record;
 
 import static io.leasefs.testkit.Clips.FRAGMENTED_MP4;
+import static io.leasefs.testkit.Clips.H264_AND_AAC;
 import static io.leasefs.testkit.Clips.MATROSKA;
 import static io.leasefs.testkit.Clips.MPEG_TS;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -8,13 +9,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.leasefs.testkit.Clips;
+import io.leasefs.testkit.ExpectedFailure;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Video in which a decoder that starts at a key frame omits frames. Each file is decoded by itself. */
@@ -25,6 +30,12 @@ class OverlappingFilesTest extends SimulatedRecorder {
             " -c:a aac -c:v libx265 -preset ultrafast -x265-params keyint=24:bframes=3:b-adapt=0:log-level=none:pools=none";
     private static final String INTRA_REFRESH =
             " -c:a aac -c:v libx264 -threads 1 -x264-params keyint=25:intra-refresh=1:scenecut=0:bframes=";
+
+    enum Restart {
+        END_OF_INPUT,
+        DRAIN,
+        OTHER_ENCODER
+    }
 
     /** The options of an encoder, and how many frames a roll-over may repeat. */
     static Stream<Arguments> listEncodings() {
@@ -81,6 +92,115 @@ class OverlappingFilesTest extends SimulatedRecorder {
         finishRecording();
 
         assertThat(checkEveryFramePlays(clip)).isLessThan(3 * STEP_COUNT);
+    }
+
+    static Stream<Arguments> listRestartsWithoutContinuation() {
+        return Stream.of(OPEN_HEVC + FRAGMENTED_MP4, H264_AND_AAC + FRAGMENTED_MP4, H264_AND_AAC + MATROSKA)
+                .flatMap(options -> Stream.of(Restart.values()).map(restart -> Arguments.of(options, restart)));
+    }
+
+    /** The read that brings the key frame for the stop also has the rest of the stream. */
+    @ParameterizedTest
+    @MethodSource("listRestartsWithoutContinuation")
+    void storesFramesThatWereReadDuringStop(String options, Restart restart) throws Exception {
+        byte[] clip = Clips.encodeClip(3, options);
+        splitter.addBytes(ByteBuffer.wrap(clip, 0, clip.length / 2));
+        splitter.requestStop();
+        splitter.addBytes(ByteBuffer.wrap(clip, clip.length / 2, clip.length - clip.length / 2));
+        assertThat(splitter.isStopped()).isTrue();
+        finishRecording();
+
+        restartWithoutContinuation(restart, clip);
+
+        assertThat(filesById).hasSize(2);
+        assertThat(checkEveryFramePlays(clip)).isLessThanOrEqualTo(76);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void storesNoFileForPartialFragmentThatWasReadDuringStop(Restart restart) throws Exception {
+        byte[] clip = Clips.encodeClip(3, H264_AND_AAC + FRAGMENTED_MP4);
+        int keyFrameOffset = Clips.findFragment(clip, 1);
+        splitter.addBytes(ByteBuffer.wrap(clip, 0, keyFrameOffset / 2));
+        splitter.requestStop();
+        splitter.addBytes(ByteBuffer.wrap(clip, keyFrameOffset / 2, keyFrameOffset - keyFrameOffset / 2 + 5000));
+        assertThat(splitter.isStopped()).isTrue();
+        finishRecording();
+
+        restartWithoutContinuation(restart, Clips.encodeClip(1, H264_AND_AAC + MATROSKA));
+
+        assertThat(filesById).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void storesNoPartialMp4HeaderAfterCrash(Restart restart) throws Exception {
+        byte[] clip = Clips.encodeClip(3, H264_AND_AAC + FRAGMENTED_MP4);
+        splitter.addBytes(ByteBuffer.wrap(clip, 0, 446));
+
+        restartWithoutContinuation(restart, clip);
+
+        assertThat(filesById).isEmpty();
+        if (restart == Restart.DRAIN) {
+            restartRecorder();
+            splitter.addBytes(ByteBuffer.wrap(clip, 446, clip.length - 446));
+            finishRecording();
+            assertThat(decodeAllFiles()).isEqualTo(decodeFrames(ByteString.copyFrom(clip)));
+        }
+    }
+
+    /** Another encoder's output is {@code nextClip}. Its file is checked, and removed from {@code filesById}. */
+    private void restartWithoutContinuation(Restart restart, byte[] nextClip) throws Exception {
+        // The second drain must not store the same frames again.
+        for (int count = 0; count < (restart == Restart.DRAIN ? 2 : 1); count++) {
+            restartRecorder();
+            switch (restart) {
+                case DRAIN -> splitter.suspendInput();
+                case OTHER_ENCODER -> splitter.addBytes(ByteBuffer.wrap(nextClip));
+                case END_OF_INPUT -> {}
+            }
+            finishRecording();
+        }
+        if (restart == Restart.OTHER_ENCODER) {
+            assertThat(filesById.remove(lastFileId)).hasSize(nextClip.length);
+        }
+    }
+
+    /** The first stop is at the IDR frame 100, and the second one at the next key frame, which has leading frames. */
+    @Test
+    @ExpectedFailure("a restart at an IDR frame forgets that the stream has open groups of pictures")
+    void playsEveryFrameAfterRestartAtIdrFrame() throws Exception {
+        checkStopsInOpenGroups(true);
+    }
+
+    @Test
+    void playsEveryFrameAfterIdrFrameWithoutRestart() throws Exception {
+        checkStopsInOpenGroups(false);
+    }
+
+    private void checkStopsInOpenGroups(boolean stopsAtIdrFrame) throws Exception {
+        byte[] clip = Clips.encodeClip(
+                6,
+                " -an -c:v libx264 -threads 1 -force_key_frames 4 -forced-idr 1"
+                        + " -x264-params keyint=20:open-gop=1:bframes=3:b-adapt=0:scenecut=0"
+                        + " -f mp4 -movflags empty_moov+default_base_moof+frag_every_frame");
+        int offset = 0;
+        for (int frameIndex = 1; frameIndex < 150; frameIndex++) {
+            int endOffset = Clips.findFragment(clip, frameIndex);
+            splitter.addBytes(ByteBuffer.wrap(clip, offset, endOffset - offset));
+            offset = endOffset;
+            if (frameIndex == 112 || (frameIndex == 92 && stopsAtIdrFrame)) {
+                splitter.requestStop();
+            }
+            if (splitter.isStopped()) {
+                finishRecording();
+                restartRecorder();
+            }
+        }
+        splitter.addBytes(ByteBuffer.wrap(clip, offset, clip.length - offset));
+        finishRecording();
+
+        assertThat(checkEveryFramePlays(clip)).isLessThan(160);
     }
 
     /** Returns the number of frames that the files play, with repetitions. */

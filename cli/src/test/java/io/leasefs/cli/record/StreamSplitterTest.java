@@ -431,6 +431,13 @@ class StreamSplitterTest extends SimulatedRecorder {
         checkCrashInLongGroupOfPictures(2);
     }
 
+    @Test
+    @ExpectedFailure(
+            "if a group of pictures fills seven eighths of the spool, the file after a crash starts between key frames")
+    void losesNoFrameAfterCrashInGroupOfPicturesThatFillsTheSpool() throws Exception {
+        checkCrashInLongGroupOfPictures(1);
+    }
+
     /** The cluster is down from {@code outageStep} to the end, which needs the space of the acknowledged frames. */
     @ParameterizedTest
     @CsvSource({"200, -1", "200, 90", "200, 150", "160, -1"})
