@@ -1,8 +1,10 @@
 package io.leasefs.client.recording;
 
 import static io.leasefs.client.recording.TransportPacket.PACKET_BYTES;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.nio.ByteBuffer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,7 @@ final class StreamStartFinder {
     private static final long FTYP_MASK = 0xFFFFFF03_FFFFFFFFL;
     private static final int MIN_FTYP_BYTES = 16;
     private static final int FREE = 0x66726565;
+    private static final Pattern TEXT_LINES = Pattern.compile("(?:[^\\x00\\n]*\\n)*");
 
     /** The first three bytes of a packet that starts the program association table, or the service description table. */
     private static final int PAT_START = 0x474000;
@@ -100,8 +103,14 @@ final class StreamStartFinder {
             return bytes.limit() == TRANSPORT_SIGNATURE_BYTES && PacketLayout.PLAIN.startsWithTable(bytes);
         }
         if (format == ContainerFormat.FRAGMENTED_MP4) {
-            return bytes.limit() == bytes.getInt(0) + Mp4Box.HEADER_BYTES
-                    && (lastFourBytes == FragmentedMp4Parser.MOOV || lastFourBytes == FREE);
+            int fileTypeBytes = bytes.getInt(0);
+            int gapBytes = bytes.limit() - Mp4Box.HEADER_BYTES - fileTypeBytes;
+            // An encoder writes these boxes separately, so its status lines can come between them.
+            return gapBytes >= 0
+                    && (lastFourBytes == FragmentedMp4Parser.MOOV || lastFourBytes == FREE)
+                    && TEXT_LINES
+                            .matcher(ISO_8859_1.decode(bytes.slice(fileTypeBytes, gapBytes)))
+                            .matches();
         }
         int sizeBytes = MatroskaParser.getVarintBytes(bytes, Integer.BYTES);
         return lastFourBytes == MatroskaParser.SEGMENT

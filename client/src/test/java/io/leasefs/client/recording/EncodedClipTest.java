@@ -240,6 +240,26 @@ class EncodedClipTest {
     }
 
     @Test
+    void findsStreamWithTextBeforeAndAfterItsFileType() throws Exception {
+        byte[] clip = Clips.encodeClip(3, H264_AND_AAC + " -f mp4 -movflags frag_keyframe+empty_moov");
+        byte[] text = "Redistribute latency...\nNew clock: GstSystemClock\n".getBytes(UTF_8);
+        int fileTypeBytes = ByteBuffer.wrap(clip).getInt();
+        stream.scanInPieces(
+                Bytes.concat(
+                        text,
+                        Arrays.copyOf(clip, fileTypeBytes),
+                        text,
+                        Arrays.copyOfRange(clip, fileTypeBytes, clip.length)),
+                11);
+
+        List<byte[]> files = stream.splitAtEntryPoints();
+        assertThat(files).hasSize(4).startsWith(text);
+        for (byte[] file : files.subList(2, 4)) {
+            assertThat(decodeFrames(file)).hasSize(25);
+        }
+    }
+
+    @Test
     void takesNoImageOrAttachmentForNewStream() throws Exception {
         Path attachment = Files.write(directory.resolve("attachment"), Clips.encodeClip(1, " -vn" + FRAGMENTED_MP4));
         stream.scanInPieces(
