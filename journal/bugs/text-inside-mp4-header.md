@@ -7,4 +7,4 @@ In 26 of 80 runs a line came between `ftyp` and `moov`. `record` exited with 0, 
 
 **Fix.** Lines of text may lie between them, within the signature's 512 bytes. The parser skips them like any garbage in a stream, so the stream's first file, which has them, does not play.
 
-**Test.** `EncodedClipTest.findsStreamWithTextBeforeAndAfterItsFileType`.
+**Test.** `EncodedClipTest.findsStreamWithTextBeforeAndAfterItsFileType`. `decodesFileWithTextInItsHeader` is the expected failure of that file.

@@ -31,6 +31,9 @@ final class Segment {
     @Nullable
     SpoolPosition fallbackCheckpoint;
 
+    /** The distance of the last acknowledged flush target from its entry point. */
+    long acknowledgedGroupBytes;
+
     /**
      * The input below this offset is stored in an earlier file. The next file repeats some of it only if later frames
      * depend on a key frame in it.

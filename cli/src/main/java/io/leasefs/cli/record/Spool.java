@@ -297,6 +297,7 @@ final class Spool {
     synchronized void acknowledgeFlush(Segment segment, FlushTarget target) {
         segment.acknowledgedOffset = target.offset();
         segment.fallbackCheckpoint = target.fallback();
+        segment.acknowledgedGroupBytes = target.offset() - target.entryPoint().getOffset();
         segment.flushTargets.removeIf(candidate -> candidate.offset() <= target.offset());
         if (target.entryPoint().getOffset() > segment.record.getCheckpoint().getOffset()) {
             segment.record = segment.record.toBuilder()
@@ -308,8 +309,13 @@ final class Spool {
         }
     }
 
+    /** Returns whether {@link #mayReleaseKeyFrame} can become true, because the disk can fill while no input arrives. */
+    boolean needsFallback(long groupBytes) {
+        return groupBytes > Math.min(capacityBytes / 4, MAX_DATA_FILE_BYTES);
+    }
+
     /** Returns whether {@code groupBytes} of input since a key frame take a large share of the spool, or of the space on its disk. */
-    boolean mayReleaseKeyFrame(long groupBytes) {
+    private boolean mayReleaseKeyFrame(long groupBytes) {
         return groupBytes > capacityBytes / 4
                 || (groupBytes > MAX_DATA_FILE_BYTES && groupBytes > directory.getUsableBytes());
     }
@@ -323,6 +329,7 @@ final class Spool {
         SpoolPosition fallback = segment == null ? null : segment.fallbackCheckpoint;
         if (segment == null
                 || fallback == null
+                || !mayReleaseKeyFrame(segment.acknowledgedGroupBytes)
                 || (log.getStoredBytes() + SpoolLog.MAX_APPEND_BYTES <= capacityBytes - capacityBytes / 8
                         && directory.getUsableBytes() >= MIN_USABLE_DISK_BYTES)) {
             return null;

@@ -487,7 +487,7 @@ final class StreamSplitter {
             live.lastEntryPoint = live.scanner.createPosition(offset, live.lastEntryPoint);
             live.entryBoundary = offset;
         }
-        boolean isKeyFrameDistant = spool.mayReleaseKeyFrame(offset - live.lastEntryPoint.getOffset());
+        boolean isKeyFrameDistant = spool.needsFallback(offset - live.lastEntryPoint.getOffset());
         return new FlushTarget(
                 offset,
                 live.lastEntryPoint,

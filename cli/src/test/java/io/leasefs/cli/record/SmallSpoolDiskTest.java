@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 
 /** The spool's disk is far smaller than its capacity. */
 class SmallSpoolDiskTest extends SimulatedRecorder {
-    private static final long DISK_BYTES = 16 << 20;
+    private long diskBytes = 16 << 20;
 
     @Override
     SpoolDirectory openSpoolDirectory() throws IOException {
@@ -25,7 +25,7 @@ class SmallSpoolDiskTest extends SimulatedRecorder {
         return new SpoolDirectory(path, FileChannel.open(path.resolve("lock"), CREATE, WRITE)) {
             @Override
             long getUsableBytes() {
-                return DISK_BYTES
+                return diskBytes
                         - Arrays.stream(Objects.requireNonNull(path.toFile().listFiles()))
                                 .mapToLong(File::length)
                                 .sum();
@@ -35,13 +35,7 @@ class SmallSpoolDiskTest extends SimulatedRecorder {
 
     @Test
     void releasesKeyFrameBeforeAcknowledgedInputFillsTheDisk() throws Exception {
-        byte[] clip = Clips.encodeClip(
-                CLIP_SECONDS,
-                " -an -c:v libx264 -preset ultrafast -g 1000 -b:v 24M -minrate 24M -maxrate 24M -bufsize 1M"
-                        + " -x264-params nal-hrd=cbr" + Clips.MPEG_TS);
-        spoolBytes = 4L << 30;
-        flushSettings = new FlushSchedule.Settings(FlushSchedule.DEFAULT_INTERVAL, true);
-        restartRecorder();
+        byte[] clip = startRecorderAndEncodeClip();
         for (int step = 0; step < STEP_COUNT; step++) {
             addStep(clip, step);
             uploadSpool();
@@ -50,5 +44,32 @@ class SmallSpoolDiskTest extends SimulatedRecorder {
         finishRecording();
 
         assertThat(filesById.values()).containsExactly(ByteString.copyFrom(clip));
+    }
+
+    @Test
+    void releasesKeyFrameIfTheDiskFillsDuringAPause() throws Exception {
+        diskBytes = 1L << 30;
+        byte[] clip = startRecorderAndEncodeClip();
+        for (int step = 0; step < STEP_COUNT; step++) {
+            addStep(clip, step);
+            uploadSpool();
+        }
+
+        diskBytes -= spoolDirectory.getUsableBytes();
+        splitter.runTimers();
+
+        assertThat(spoolDirectory.getUsableBytes()).isGreaterThan(clip.length / 2);
+        finishRecording();
+        assertThat(filesById.values()).containsExactly(ByteString.copyFrom(clip));
+    }
+
+    private byte[] startRecorderAndEncodeClip() throws Exception {
+        spoolBytes = 4L << 30;
+        flushSettings = new FlushSchedule.Settings(FlushSchedule.DEFAULT_INTERVAL, true);
+        restartRecorder();
+        return Clips.encodeClip(
+                CLIP_SECONDS,
+                " -an -c:v libx264 -preset ultrafast -g 1000 -b:v 24M -minrate 24M -maxrate 24M -bufsize 1M"
+                        + " -x264-params nal-hrd=cbr" + Clips.MPEG_TS);
     }
 }

@@ -7,6 +7,7 @@ import static io.leasefs.testkit.Clips.MATROSKA;
 import static io.leasefs.testkit.Clips.MPEG_TS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
@@ -241,6 +242,20 @@ class EncodedClipTest {
 
     @Test
     void findsStreamWithTextBeforeAndAfterItsFileType() throws Exception {
+        for (byte[] file : splitClipWithTextInItsHeader().subList(2, 4)) {
+            assertThat(decodeFrames(file)).hasSize(25);
+        }
+    }
+
+    @Test
+    @ExpectedFailure("garbage inside a stream is stored unchanged")
+    void decodesFileWithTextInItsHeader() throws Exception {
+        byte[] file = splitClipWithTextInItsHeader().get(1);
+
+        assertThatCode(() -> assertThat(decodeFrames(file)).hasSize(25)).doesNotThrowAnyException();
+    }
+
+    private List<byte[]> splitClipWithTextInItsHeader() throws Exception {
         byte[] clip = Clips.encodeClip(3, H264_AND_AAC + " -f mp4 -movflags frag_keyframe+empty_moov");
         byte[] text = "Redistribute latency...\nNew clock: GstSystemClock\n".getBytes(UTF_8);
         int fileTypeBytes = ByteBuffer.wrap(clip).getInt();
@@ -254,9 +269,7 @@ class EncodedClipTest {
 
         List<byte[]> files = stream.splitAtEntryPoints();
         assertThat(files).hasSize(4).startsWith(text);
-        for (byte[] file : files.subList(2, 4)) {
-            assertThat(decodeFrames(file)).hasSize(25);
-        }
+        return files;
     }
 
     @Test
