@@ -32,7 +32,7 @@ public final class FsckCommand extends ClientCommand {
         }
         if (uncheckedCount > 0) {
             throw new IOException(
-                    "%d chunks under %s have a replica whose length has not been checked since the restore; 'leasefs admin wait-until-safe' waits for that"
+                    "%d chunks under %s have a replica whose length has not been checked since the restore; 'leasefs admin wait-until-safe' waits for that, except on chunk servers before 0.3.0"
                             .formatted(uncheckedCount, path));
         }
     }
