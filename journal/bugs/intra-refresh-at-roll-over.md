@@ -15,7 +15,6 @@
   cluster. `record` says so at that moment. Predicting a dependency for every stream would repeat frames of closed groups after each start.
   Intra refresh of other codecs, or of more than 1,022 frames, is not recognized. ffmpeg also logs one missing reference at the start of an
   open group of H.264, which only a new encoding could avoid.
-  An independent, model-run test showed the same after a restart at a closed key frame, because the spool does not store the prediction. Storing it needs a new
-  spool version, and was not tried.
+  The same happens [after a restart at a closed key frame](restart-forgets-open-groups.md).
 - **Test:** `OverlappingFilesTest`, `StreamSplitterTest#keepsEveryFrameOfIntraRefresh`, and in `EncodedClipTest` `keepsFramesOfOpenGroupsOfPictures` and
   `closedGroupsOfPicturesDoNotOverlap`. `overlapsAtFirstIntraRefreshOfMp4` and `StreamSplitterTest#keepsEveryFrameOfOpenGroupsOfPictures` are expected failures.

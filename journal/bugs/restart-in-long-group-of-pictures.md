@@ -14,3 +14,4 @@ nearly full, and `record` says so at that moment. An outage therefore has as muc
 **No fix is possible for the rest.** A group of pictures that exceeds the spool cannot be kept, and a recorder's token cannot read it back from the cluster.
 
 **Test.** `StreamSplitterTest.losesNoFrameAfterCrashInGroupOfPicturesAboveQuarterOfSpool` and `releasesKeyFrameBeforeItFillsTheSpool`.
+`losesNoFrameAfterCrashInGroupOfPicturesThatFillsTheSpool` shows the rest, as an expected failure.

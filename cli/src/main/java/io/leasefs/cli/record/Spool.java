@@ -204,7 +204,7 @@ final class Spool {
         return nextSegment;
     }
 
-    /** A remainder that no input has continued is dropped. */
+    /** A segment that is still a remainder is dropped. */
     synchronized void endLiveSegment(Segment segment, long endOffset) {
         if (segment.record.getIsRemainder()) {
             dropSegment(segment);
