@@ -191,6 +191,7 @@ public final class HttpServer implements AutoCloseable {
     private ServerConnector createConnector(ConnectionFactory... factories) {
         var newConnector = new ServerConnector(server, /* acceptors= */ 1, /* selectors= */ -1, factories);
         newConnector.getSelectorManager().addEventListener(arrivalOrder);
+        newConnector.getSelectorManager().addEventListener(idleConnections);
         newConnector.getSelectorManager().addEventListener(connectionDrain);
         return newConnector;
     }

@@ -1,10 +1,13 @@
 package io.leasefs.http;
 
+import java.nio.channels.SelectableChannel;
 import java.time.Duration;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.SequencedMap;
+import java.util.TreeMap;
 import org.eclipse.jetty.io.Connection;
+import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.io.SelectorManager;
 import org.eclipse.jetty.util.thread.Scheduler;
 
 /**
@@ -12,18 +15,38 @@ import org.eclipse.jetty.util.thread.Scheduler;
  * peer without credentials hold a connection by sending single bytes, and a connection limit alone would let idle
  * viewers occupy the connections that uploads need.
  */
-final class IdleConnections implements Connection.Listener {
-    /** The oldest first. */
-    private final SequencedMap<Connection, Scheduler.Task> closeTasks = new LinkedHashMap<>();
+final class IdleConnections implements Connection.Listener, SelectorManager.AcceptListener {
+    private record Entry(long sequenceNumber, Scheduler.Task closeTask) {}
 
+    /** Jetty opens the accepted connections on many threads, so a new one can be opened before hundreds of older ones. */
+    private final Map<Object, Long> sequenceNumbersByUnopenedChannel = new HashMap<>();
+
+    private final Map<Connection, Entry> entriesByConnection = new HashMap<>();
+    private final TreeMap<Long, Connection> connectionsBySequenceNumber = new TreeMap<>();
     private final Scheduler scheduler;
     private final Duration timeout;
     private final int maxCount;
+    private long lastSequenceNumber;
 
     IdleConnections(Scheduler scheduler, Duration timeout, int maxCount) {
         this.scheduler = scheduler;
         this.timeout = timeout;
         this.maxCount = maxCount;
+    }
+
+    @Override
+    public synchronized void onAccepting(SelectableChannel channel) {
+        sequenceNumbersByUnopenedChannel.put(channel, ++lastSequenceNumber);
+    }
+
+    @Override
+    public void onAcceptFailed(SelectableChannel channel, Throwable cause) {
+        onClosed(channel);
+    }
+
+    @Override
+    public synchronized void onClosed(SelectableChannel channel) {
+        sequenceNumbersByUnopenedChannel.remove(channel);
     }
 
     @Override
@@ -37,26 +60,34 @@ final class IdleConnections implements Connection.Listener {
     }
 
     synchronized void removeConnection(Connection connection) {
-        Scheduler.Task task = closeTasks.remove(connection);
-        if (task != null) {
-            task.cancel();
+        Entry entry = entriesByConnection.remove(connection);
+        if (entry != null) {
+            connectionsBySequenceNumber.remove(entry.sequenceNumber);
+            entry.closeTask.cancel();
         }
     }
 
-    /** Closes the connection after the timeout, or once {@code maxCount} connections have become idle after it. */
+    /** Closes the connection after the timeout, or once {@code maxCount} connections were accepted or became idle after it. */
     void addConnection(Connection connection) {
-        Map.Entry<Connection, Scheduler.Task> oldest;
+        EndPoint endPoint = connection.getEndPoint();
+        Connection oldest;
         synchronized (this) {
-            if (!connection.getEndPoint().isOpen()) {
+            Long acceptNumber = sequenceNumbersByUnopenedChannel.remove(
+                    (endPoint instanceof EndPoint.Wrapper tls ? tls.unwrap() : endPoint).getTransport());
+            if (!endPoint.isOpen()) {
                 return;
             }
-            closeTasks.put(connection, scheduler.schedule(connection.getEndPoint()::close, timeout));
-            if (closeTasks.size() <= maxCount) {
+            removeConnection(connection);
+            long sequenceNumber = acceptNumber == null ? ++lastSequenceNumber : acceptNumber;
+            entriesByConnection.put(
+                    connection, new Entry(sequenceNumber, scheduler.schedule(endPoint::close, timeout)));
+            connectionsBySequenceNumber.put(sequenceNumber, connection);
+            if (entriesByConnection.size() <= maxCount) {
                 return;
             }
-            oldest = closeTasks.pollFirstEntry();
+            oldest = connectionsBySequenceNumber.firstEntry().getValue();
+            removeConnection(oldest);
         }
-        oldest.getValue().cancel();
-        oldest.getKey().getEndPoint().close();
+        oldest.getEndPoint().close();
     }
 }
