@@ -19,4 +19,5 @@
   That costs such a hedge two round trips to its head, and a recording's hedge nothing. The simulated link also delivered a message only whole, which a server took for
   silence. It now counts a part of a message as input, as the real transport does. With that change alone, the test still fails. On real processes, with `tc`,
   the 12 MB after a drop to 1 Mbit/s took 179 s and 22 MB of traffic before, and 107 s and 13 MB after, in one run each.
-- **Test:** `SlowUplinkWriterTest`.
+- **Open:** An independent, model-run test of that fix saw a `put` time out after a drop from 100 Mbit/s to 200 kbit/s, and the simulator repeats it. The cause is not established, and no fix was tried.
+- **Test:** `SlowUplinkWriterTest`. `uploadSurvivesSuddenDropTo200KilobitsPerSecond` is an expected failure.

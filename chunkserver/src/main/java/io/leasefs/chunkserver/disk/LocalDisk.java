@@ -10,6 +10,7 @@ import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
 import io.leasefs.protocol.disk.ResourceLimitException;
 import io.netty.buffer.ByteBuf;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -184,11 +185,21 @@ public final class LocalDisk implements Disk {
 
     @Override
     public long getAvailableBytes() throws IOException {
-        long availableBytes = rootDirectory.toFile().getUsableSpace();
-        return availableBytes > 0 ? availableBytes : getFileStore().getUsableSpace();
+        return getAvailableBytes(rootDirectory.toFile());
     }
 
-    /** A File reports an error as 0 bytes. A FileStore throws instead, but its lookup needs a free descriptor. */
+    long getAvailableBytes(File directory) throws IOException {
+        long availableBytes = directory.getUsableSpace();
+        if (availableBytes > 0) {
+            return availableBytes;
+        }
+        // A capacity shows that statvfs works now, although the first call may have failed.
+        return directory.getTotalSpace() > 0
+                ? directory.getUsableSpace()
+                : getFileStore().getUsableSpace();
+    }
+
+    /** A File reports an error as 0 bytes. A FileStore throws instead, but its lookup needs a free descriptor and a mount point, which a chroot can lack. */
     private FileStore getFileStore() throws IOException {
         FileStore store = fileStore;
         if (store == null) {

@@ -1,6 +1,7 @@
 package io.leasefs.cli.admin;
 
 import com.google.common.collect.Maps;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.leasefs.cli.common.Deadline;
 import io.leasefs.client.ClientConfig;
 import io.leasefs.protocol.error.LeaseFsException;
@@ -10,6 +11,7 @@ import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -86,9 +88,14 @@ final class AdminConnection implements AutoCloseable {
 
     /** Sends {@code command} once, and throws its failure. */
     MetadataResponse sendCommand(String address, AdminRequest.Builder command) throws LeaseFsException {
-        MetadataResponse response = probe.sendRequest(
-                        address, MetadataRequest.newBuilder().setAdmin(command).build(), RESPONSE_TIMEOUT)
-                .join();
+        return sendRequest(
+                address, MetadataRequest.newBuilder().setAdmin(command).build());
+    }
+
+    @CanIgnoreReturnValue
+    private MetadataResponse sendRequest(String address, MetadataRequest request) throws LeaseFsException {
+        MetadataResponse response =
+                probe.sendRequest(address, request, RESPONSE_TIMEOUT).join();
         if (response.hasFailure()) {
             throw LeaseFsException.fromFailure(response.getFailure());
         }
@@ -97,9 +104,13 @@ final class AdminConnection implements AutoCloseable {
 
     /** Sends an idempotent {@code command} to the leader, and repeats it after a transient failure. */
     void retryCommand(AdminRequest.Builder command, Deadline deadline) throws IOException {
+        MetadataRequest request = MetadataRequest.newBuilder()
+                .setAdmin(command)
+                .setCommandId(new SecureRandom().nextLong() | 1)
+                .build();
         while (true) {
             try {
-                sendCommand(waitForLeaderAddress(), command);
+                sendRequest(waitForLeaderAddress(), request);
                 return;
             } catch (LeaseFsException error) {
                 if (!TRANSIENT_ERRORS.contains(error.getFailure().getCode())) {

@@ -1,5 +1,6 @@
 package io.leasefs.cli.node;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.leasefs.cli.common.Subcommand;
 import io.leasefs.monitoring.MonitoringServer;
 import io.leasefs.monitoring.NodeMonitor;
@@ -8,7 +9,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,6 +19,7 @@ public abstract class NodeCommand extends Subcommand {
 
     private static final Logger LOG = LoggerFactory.getLogger(NodeCommand.class);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration OWNER_POLL_INTERVAL = Duration.ofMillis(500);
 
     abstract AutoCloseable startNode(Path configFile) throws IOException;
 
@@ -63,10 +64,13 @@ public abstract class NodeCommand extends Subcommand {
     private static void exitWithOwnerProcess() {
         String ownerPid = System.getenv(OWNER_PID_VARIABLE);
         if (ownerPid != null) {
-            ProcessHandle.of(Long.parseLong(ownerPid))
-                    .map(ProcessHandle::onExit)
-                    .orElseGet(() -> CompletableFuture.completedFuture(ProcessHandle.current()))
-                    .thenRun(() -> Runtime.getRuntime().halt(1));
+            var owner = new OwnerProcess(Long.parseLong(ownerPid));
+            Thread.ofPlatform().name("owner").daemon().start(() -> {
+                while (!owner.hasExited()) {
+                    Uninterruptibles.sleepUninterruptibly(OWNER_POLL_INTERVAL);
+                }
+                Runtime.getRuntime().halt(1);
+            });
         }
     }
 

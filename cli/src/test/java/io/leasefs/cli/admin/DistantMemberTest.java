@@ -11,8 +11,10 @@ import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.transport.EventLoopPool;
 import io.leasefs.protocol.transport.PortRange;
 import io.leasefs.protocol.transport.SocketNetwork;
+import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.ChunkServerStatus;
 import io.leasefs.protocol.wire.ClusterStatus;
+import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
@@ -23,6 +25,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -36,6 +39,7 @@ final class DistantMemberTest {
 
     private final EventLoopPool loopPool = new EventLoopPool("members", 1);
     private final List<SocketNetwork> networks = new ArrayList<>();
+    private final List<MetadataRequest> requests = new CopyOnWriteArrayList<>();
     private final List<PortRange> ports =
             List.of(PortRange.reservePorts(1), PortRange.reservePorts(1), PortRange.reservePorts(1));
     private final List<String> addresses =
@@ -143,6 +147,39 @@ final class DistantMemberTest {
         }
     }
 
+    @Test
+    void retriesOfACommandHaveItsId() throws IOException {
+        String address = addresses.getFirst();
+        MetadataResponse.Builder response = MetadataResponse.newBuilder();
+        response.getClusterStatusBuilder()
+                .getServerBuilder()
+                .setAddress(address)
+                .addMemberAddresses(address)
+                .setIsLeader(true);
+        MetadataResponse failure = MetadataResponse.newBuilder()
+                .setFailure(Failure.newBuilder().setCode(ErrorCode.UNAVAILABLE))
+                .build();
+        startMember(
+                address,
+                _ -> requests.getLast().hasAdmin() && listCommandIds().size() == 1 ? failure : response.build(),
+                _ -> Duration.ZERO);
+
+        try (var connection = new AdminConnection(config)) {
+            connection.retryCommand(
+                    AdminRequest.newBuilder().setEndMaintenanceId(1), new Deadline(Duration.ofMinutes(1)));
+        }
+
+        List<Long> ids = listCommandIds();
+        assertThat(ids).hasSizeGreaterThan(1).containsOnly(ids.getFirst()).doesNotContain(0L);
+    }
+
+    private List<Long> listCommandIds() {
+        return requests.stream()
+                .filter(MetadataRequest::hasAdmin)
+                .map(MetadataRequest::getCommandId)
+                .toList();
+    }
+
     /** The domain's disk is failing in the first poll, and offline in the later ones. */
     private void startLeaderInMaintenance(IntUnaryOperator underReplicatedChunkCount) throws IOException {
         String address = addresses.getFirst();
@@ -200,6 +237,7 @@ final class DistantMemberTest {
         network.listen(Protocols.METADATA, () -> loop, connection -> new ConnectionListener<>() {
             @Override
             public void onMessage(MetadataRequest request, ByteBuf payload) {
+                requests.add(request);
                 int pollIndex = pollCount.getAndIncrement();
                 loop.schedule(delay.apply(pollIndex).toNanos(), () -> connection.send(response.apply(pollIndex)));
             }

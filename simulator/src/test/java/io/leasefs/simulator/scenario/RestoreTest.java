@@ -3,6 +3,7 @@ package io.leasefs.simulator.scenario;
 import static io.leasefs.simulator.scenario.ScenarioFixture.SETTINGS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
@@ -641,6 +642,14 @@ class RestoreTest {
                 this::makeUnreadable);
 
         assertRestoreKeepsAllBytes(backup);
+    }
+
+    @Test
+    void mergesSealedReplicaBeyondALongRangeThatIsUnreadableAtItsLoad() throws IOException {
+        assumeTrue(storeType == StoreType.FILE, "the ranges are those of that store");
+        checkRestoreWithUnreadablePackets((serverIndex, packetIndex) -> serverIndex == 0
+                ? (packetIndex >= 5 && packetIndex < 199) || packetIndex == 280
+                : packetIndex >= 201 && packetIndex < 210);
     }
 
     @Test
