@@ -7,4 +7,8 @@ In 26 of 80 runs a line came between `ftyp` and `moov`. `record` exited with 0, 
 
 **Fix.** Lines of text may lie between them, within the signature's 512 bytes. The parser skips them like any garbage in a stream, so the stream's first file, which has them, does not play.
 
+An independent, model-run test of that fix found that a leading line feed reads as a box of 170 MB, which stopped all flushes. The text must now start with a printable character.
+
+**Open.** Such text, text below 8 bytes or beyond the signature, and text without a final line feed still hide the stream. `findsStreamWithShortTextInItsHeader` is the expected failure. No encoder was seen to print those.
+
 **Test.** `EncodedClipTest.findsStreamWithTextBeforeAndAfterItsFileType`. `decodesFileWithTextInItsHeader` is the expected failure of that file.

@@ -55,7 +55,6 @@ import io.leasefs.protocol.wire.TrashEntryStatus;
 import io.leasefs.protocol.wire.TrashPage;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -445,8 +444,7 @@ public final class AsyncClient {
     }
 
     public CompletableFuture<Void> runAdminCommand(AdminRequest command) {
-        return metadata.callLeader(
-                        MetadataRequest.newBuilder().setAdmin(command).setCommandId(new SecureRandom().nextLong() | 1))
+        return metadata.callLeader(MetadataRequest.newBuilder().setAdmin(command))
                 .thenAccept(response -> {});
     }
 

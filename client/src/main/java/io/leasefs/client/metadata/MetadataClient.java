@@ -93,6 +93,9 @@ public final class MetadataClient {
     /** Sends an idempotent request to the leader. Cancelling the future stops its retries. */
     public CompletableFuture<MetadataResponse> callLeader(MetadataRequest.Builder request) {
         return loop.submit(result -> {
+            if (request.hasAdmin()) {
+                request.setCommandId(loop.getEventLoop().getRandom().nextLong() | 1);
+            }
             CompletableFuture<MetadataResponse> response = startCall(request, operationTimeout);
             forwardResponse(response, result);
             result.whenComplete((value, error) -> {

@@ -21,7 +21,9 @@ final class StreamStartFinder {
     private static final long FTYP_MASK = 0xFFFFFF03_FFFFFFFFL;
     private static final int MIN_FTYP_BYTES = 16;
     private static final int FREE = 0x66726565;
-    private static final Pattern TEXT_LINES = Pattern.compile("(?:[^\\x00\\n]*\\n)*");
+
+    /** The parser must take their first eight bytes for an invalid box header. */
+    private static final Pattern TEXT_LINES = Pattern.compile("(?:[^\\x00-\\x1f][^\\x00]{6,}\\n)?");
 
     /** The first three bytes of a packet that starts the program association table, or the service description table. */
     private static final int PAT_START = 0x474000;

@@ -255,20 +255,39 @@ class EncodedClipTest {
         assertThatCode(() -> assertThat(decodeFrames(file)).hasSize(25)).doesNotThrowAnyException();
     }
 
-    private List<byte[]> splitClipWithTextInItsHeader() throws Exception {
+    @Test
+    void flushesStreamWithAnEmptyLineInItsHeader() throws Exception {
+        byte[] input = encodeClipWithTextInItsHeader("\nRedistribute latency...\n");
+
+        stream.scanInPieces(input, 11);
+
+        assertThat(stream.scanner.getBoundary()).isGreaterThan(input.length / 2);
+    }
+
+    @Test
+    @ExpectedFailure("the search for the next box starts 8 bytes after the last one")
+    void findsStreamWithShortTextInItsHeader() throws Exception {
+        stream.scanInPieces(encodeClipWithTextInItsHeader("ok\n"), 11);
+
+        assertThat(stream.splitAtEntryPoints()).hasSize(4);
+    }
+
+    private static byte[] encodeClipWithTextInItsHeader(String text) throws Exception {
         byte[] clip = Clips.encodeClip(3, H264_AND_AAC + " -f mp4 -movflags frag_keyframe+empty_moov");
-        byte[] text = "Redistribute latency...\nNew clock: GstSystemClock\n".getBytes(UTF_8);
         int fileTypeBytes = ByteBuffer.wrap(clip).getInt();
-        stream.scanInPieces(
-                Bytes.concat(
-                        text,
-                        Arrays.copyOf(clip, fileTypeBytes),
-                        text,
-                        Arrays.copyOfRange(clip, fileTypeBytes, clip.length)),
-                11);
+        return Bytes.concat(
+                "Setting pipeline to PLAYING ...\n".getBytes(UTF_8),
+                Arrays.copyOf(clip, fileTypeBytes),
+                text.getBytes(UTF_8),
+                Arrays.copyOfRange(clip, fileTypeBytes, clip.length));
+    }
+
+    private List<byte[]> splitClipWithTextInItsHeader() throws Exception {
+        stream.scanInPieces(encodeClipWithTextInItsHeader("Redistribute latency...\nNew clock: GstSystemClock\n"), 11);
 
         List<byte[]> files = stream.splitAtEntryPoints();
-        assertThat(files).hasSize(4).startsWith(text);
+        assertThat(files).hasSize(4);
+        assertThat(files.getFirst()).asString(UTF_8).isEqualTo("Setting pipeline to PLAYING ...\n");
         return files;
     }
 

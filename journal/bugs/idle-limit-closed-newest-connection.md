@@ -1,0 +1,11 @@
+# A burst of idle connections could close a later upload's connection
+
+**Found by** a failure of `GatewayHttpTest.viewersAndIdleConnectionsLeaveCapacityForUploads` with TLS on an overloaded machine. The upload's handler never ran. A loop of 600 idle connections and one request on
+loaded cores then lost that request in RESULT.
+
+**Cause.** By reading: the limit closed the connection that was opened first, and Jetty opens accepted connections on many threads. A new one could be opened before 256 older ones, which then displaced it
+before its request had arrived.
+
+**Fix.** A new connection has the rank of its acceptance, which one thread decides.
+
+**Test.** `IdleConnectionsTest` forces that order.
