@@ -1,0 +1,50 @@
+package io.leasefs.cli.record;
+
+import static io.leasefs.testkit.Clips.FRAGMENTED_MP4;
+import static io.leasefs.testkit.Clips.H264_AND_AAC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.leasefs.testkit.Clips;
+import io.leasefs.testkit.ExpectedFailure;
+import java.nio.ByteBuffer;
+import org.junit.jupiter.api.Test;
+
+/** One read has a key frame, the end of its stream, and the header and first fragment of the next encoder's stream. */
+class EncoderRestartDuringStopTest extends SimulatedRecorder {
+    @Test
+    @ExpectedFailure("an encoder restart in the remainder of a stop starts no file")
+    void startsFileAtEncoderRestartDuringStop() throws Exception {
+        checkEncoderRestart(true);
+    }
+
+    @Test
+    void startsFileAtEncoderRestartWithoutStop() throws Exception {
+        checkEncoderRestart(false);
+    }
+
+    private void checkEncoderRestart(boolean isStopRequested) throws Exception {
+        byte[] firstClip = Clips.encodeClip(3, H264_AND_AAC + FRAGMENTED_MP4);
+        byte[] secondClip = Clips.encodeClip(2, H264_AND_AAC + FRAGMENTED_MP4);
+        int stopOffset = Clips.findFragment(firstClip, 2);
+        int resumeOffset = Clips.findFragment(secondClip, 1);
+        splitter.addBytes(ByteBuffer.wrap(firstClip, 0, stopOffset));
+        if (isStopRequested) {
+            splitter.requestStop();
+        }
+        splitter.addBytes(ByteString.copyFrom(firstClip)
+                .substring(stopOffset)
+                .concat(ByteString.copyFrom(secondClip, 0, resumeOffset))
+                .asReadOnlyByteBuffer());
+        if (isStopRequested) {
+            finishRecording();
+            restartRecorder();
+        }
+        splitter.addBytes(ByteBuffer.wrap(secondClip, resumeOffset, secondClip.length - resumeOffset));
+        finishRecording();
+
+        ByteString lastFile = filesById.get(lastFileId);
+        assertThat(lastFile.size()).as("size of the last file").isEqualTo(secondClip.length);
+        assertThat(decodeFrames(lastFile)).isEqualTo(decodeFrames(ByteString.copyFrom(secondClip)));
+    }
+}
