@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.leasefs.testkit.Clips;
+import io.leasefs.testkit.ExpectedFailure;
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -61,6 +62,32 @@ class SmallSpoolDiskTest extends SimulatedRecorder {
         assertThat(spoolDirectory.getUsableBytes()).isGreaterThan(clip.length / 2);
         finishRecording();
         assertThat(filesById.values()).containsExactly(ByteString.copyFrom(clip));
+    }
+
+    @Test
+    @ExpectedFailure("the remainder of a stop keeps the acknowledged input since its key frame on a full disk")
+    void releasesKeyFrameIfTheDiskFillsAfterAStop() throws Exception {
+        diskBytes = 1L << 30;
+        byte[] clip = startRecorderAndEncodeClip();
+        for (int step = 0; step < STEP_COUNT; step++) {
+            addStep(clip, step);
+            uploadSpool();
+        }
+        splitter.requestStop();
+        nowMillis += FlushSchedule.MAX_KEY_FRAME_WAIT_MILLIS;
+        splitter.runTimers();
+        splitter.endInput(false);
+        uploadSpool();
+
+        diskBytes -= spoolDirectory.getUsableBytes();
+        restartRecorder();
+        for (int tick = 0; tick < 30; tick++) {
+            nowMillis += 1000;
+            splitter.runTimers();
+            uploadSpool();
+        }
+
+        assertThat(spoolDirectory.getUsableBytes()).as("usable bytes").isGreaterThan(clip.length / 2);
     }
 
     private byte[] startRecorderAndEncodeClip() throws Exception {
