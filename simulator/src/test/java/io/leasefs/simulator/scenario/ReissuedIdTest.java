@@ -239,6 +239,34 @@ class ReissuedIdTest {
         assertThat(client.readFile(PATH)).isEqualTo(expectedBytes);
     }
 
+    @Test
+    @ExpectedFailure(
+            "replicas of a lost log under the id of an open chunk exclude their servers as copy targets, and are not deletable")
+    void recoversOpenFileIfEveryCopyTargetHoldsLostData() throws IOException {
+        ByteString oldImage = stopNewHoldersAndTakeImage();
+        writeBytes(cluster.createClient().createFile(PATH), true);
+        long lostFileId = cluster.getFile(PATH).id();
+        startFromImage(oldImage, 0);
+        byte[] expectedBytes = writeBytes(cluster.createClient().createFile(PATH), false);
+        assertThat(cluster.getFile(PATH).id()).isEqualTo(lostFileId);
+        cluster.getClients().forEach(SimulatedNode::crashProcess);
+        newHolders.subList(1, 3).forEach(SimulatedNode::crashProcess);
+        SimulatedClient client = startLostHoldersAndAcceptLoss();
+        cluster.runFor(
+                ScenarioFixture.SETTINGS.deadServerTimeout().plus(ScenarioFixture.SETTINGS.partitionHoldTimeout()));
+
+        cluster.waitForResult(client.getAsyncClient()
+                .runAdminCommand(AdminRequest.newBuilder()
+                        .setDeleteUnknownReplicas(Empty.getDefaultInstance())
+                        .build()));
+        cluster.runFor(Duration.ofMinutes(1));
+
+        assertThat(client.readFile(PATH)).isEqualTo(expectedBytes);
+        assertThat(cluster.isFileClosed(PATH))
+                .as("file is closed, with alerts %s", getClusterStatus().getAlertsList())
+                .isTrue();
+    }
+
     @ParameterizedTest
     @CsvSource({"true, 0, true", "false, 0, true", "true, 12, true", "false, 12, true", "true, 0, false"})
     void fencesLostWriterThatReachesNoLeader(boolean isLostEpochHigher, int lostChunkCount, boolean isIdReissued)
