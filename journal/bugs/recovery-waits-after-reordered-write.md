@@ -20,7 +20,7 @@ wait in both cases, or drop the write in both.
 | a marker that is synced before the acknowledgement | Built for the `log` store, and withdrawn: see below. The `file` store would need a new format. |
 | files that are filled with a pattern in advance | It works, because an unwritten sector is then not zero, but writes every byte twice. |
 
-**The attempt.** Each batch of the `log` store repeats the records of the previous one, so it already is such a marker. A flush was acknowledged only after the
+**The attempt** is commit `ac1417ef`. Each batch of the `log` store repeats the records of the previous one, so it already is such a marker. A flush was acknowledged only after the
 next batch, which could be empty. A start cut each append of a batch without a successor at its first torn packet. That needed no new format. The test below and seed 22072
 passed on that store, and no [zeroed sector of an acknowledged flush](zeroed-last-packet.md) went unnoticed. But every flush waits for two syncs in a row:
 
