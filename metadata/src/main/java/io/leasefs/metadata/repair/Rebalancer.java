@@ -120,7 +120,7 @@ final class Rebalancer {
                                 .count()
                 && balancesByServer.keySet().stream()
                         .noneMatch(server -> server.getUsage().getHasFailingDisk()
-                                || scope.directory().getOfflineDisks().hasOfflineDisk(server));
+                                || scope.directory().getOfflineDisks().isDiskAwaited(server));
     }
 
     private void computeBalances() {

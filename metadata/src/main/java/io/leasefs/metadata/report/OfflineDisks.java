@@ -56,6 +56,11 @@ public final class OfflineDisks {
         return chunkDigestsByServer.containsKey(server);
     }
 
+    /** Returns whether {@link #hasOfflineDisk} holds, and no operator has ended the wait. */
+    public boolean isDiskAwaited(ServerState server) {
+        return hasOfflineDisk(server) && !abandonedServers.contains(server);
+    }
+
     /** Follows a change of the server's usage. */
     void updateServer(ServerState server) {
         if (!server.usage.hasDiskOfflineNanos()) {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.Alert;
+import io.leasefs.protocol.wire.Empty;
 import io.leasefs.testkit.Envelope;
 import io.leasefs.testkit.MessageRule;
 import io.leasefs.testkit.servers.ClusterOptions;
@@ -111,6 +112,21 @@ class RebalanceTest extends ScenarioFixture {
 
         waitForEndOfRebalance();
         assertThat(newServer.getReportedReplicas().size()).isGreaterThanOrEqualTo(43);
+    }
+
+    @Test
+    void declaringAnOfflineDiskDeadEndsTheWait() throws IOException {
+        SimulatedChunkServer newServer = addServerToThreeRacks("rack-4");
+        getDisk(newServer).setFailed(true);
+        runForSeconds(7);
+        setRebalanceRate(4L * CHUNK_BYTES);
+        runForSeconds(2);
+        assertThat(getLeaderStatus().getStorage().getIsRebalancing()).isTrue();
+
+        runAdminCommand(AdminRequest.newBuilder().setDeclareSilentServersDead(Empty.getDefaultInstance()));
+        runForSeconds(2);
+
+        assertThat(getLeaderStatus().getStorage().getIsRebalancing()).isFalse();
     }
 
     /** A disk fails its checks for some seconds before it is offline. At this rate, no move is in flight then. */
