@@ -12,8 +12,8 @@ because each repetition failed at the same blocks. A store now remembers the blo
 retry after a read error, and every failed read with a rebuilt index scans again, and gets 16 blocks further in each MiB. Trying every
 block at once was rejected: the scan of a dead region would take 16 times as long, and hold up the server's start.
 
-**Cost.** At most one more failed block per read, and up to 2 MiB of heap per disk. A MiB that is mostly unreadable needs up to 16 scans. A store
-remembers 16,384 blocks, until its process ends; more unreadable blocks than that in the replicas that it scans can still hide packets.
+**Cost.** At most one more failed block per read, and up to 2 MiB of heap per disk. A MiB that is mostly unreadable needs up to 16 scans. The limit on
+remembered blocks [was too low](failed-blocks-were-forgotten.md).
 
 **Test.** In `UnreadableSectorTest`, `findsPacketsAfterLongUnreadableRange`, `findsPacketsBetweenUnreadableRanges` and the two tests
 with repeated scans failed before. The second now verifies the replica once after the load, as a fence does.

@@ -225,6 +225,20 @@ final class UnreadableSectorTest {
         assertThat(verifyRange(loaded, 1_500_000, 1_510_000)).isGreaterThanOrEqualTo(1_510_000);
     }
 
+    /** The packet follows about 19,500 unreadable blocks of its replica. */
+    @Test
+    void findsSinglePacketInLargeUnreadableReplicaWithRepeatedVerifications() {
+        String path = writeOpenReplica(StoreType.FILE, 81_000_000);
+        makeAllUnreadableExceptPacket(path, 8000);
+        UnsealedReplica loaded = fixture.restartWithOneReplica(UnsealedReplica.class);
+
+        for (int count = 0; count < 16; count++) {
+            fixture.waitFor(loaded.verifyPackets());
+        }
+
+        assertThat(loaded.getDamage().getLaterExtentsList()).anyMatch(extent -> extent.getStartOffset() == 80_000_000);
+    }
+
     @Test
     void findsPacketOfSealedReplicaWithoutIndexWithRepeatedReads() throws IOException {
         writeOpenReplica(StoreType.FILE);

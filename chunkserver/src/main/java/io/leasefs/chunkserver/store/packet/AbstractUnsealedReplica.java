@@ -58,6 +58,9 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
     private final AttachedDisk attachedDisk;
     private final PacketIndexBuilder indexBuilder = new PacketIndexBuilder();
 
+    /** Is not the store's, from which the failures of other replicas could evict the blocks between two scans. */
+    private final FailedBlocks failedBlocks = new FailedBlocks();
+
     private volatile ReplicaHeader header;
     private volatile PacketIndex index = PacketIndex.EMPTY;
     private volatile Progress durable = Progress.getDefaultInstance();
@@ -188,7 +191,7 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
     public final ByteBuf readPackets(long offset, int length) throws IOException {
         // Taken first: the stored bytes only grow, so they cover this index.
         PacketIndex durableIndex = index;
-        return readStoredPackets(reader -> reader.readPackets(durableIndex, offset, length));
+        return readWithOwnFailedBlocks(reader -> reader.readPackets(durableIndex, offset, length));
     }
 
     @Override
@@ -278,10 +281,15 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
                 .thenRun(() -> inventory.add(this));
     }
 
+    private <T> T readWithOwnFailedBlocks(PacketRead<T> read) throws IOException {
+        return readStoredPackets(reader ->
+                read.readFrom(new PacketReader(reader.allocator(), reader.file(), reader.chunkId(), failedBlocks)));
+    }
+
     private PacketScan scanStoredPackets(PacketIndexBuilder builder) throws IOException {
         var scanner = new PacketScanner(builder);
         try {
-            return readStoredPackets(reader -> scanner.scanPackets(
+            return readWithOwnFailedBlocks(reader -> scanner.scanPackets(
                     reader,
                     isLoaded ? reader.file().getSize() : index.packetBytes(),
                     position -> !isLoaded || isSyncProven(position)));
