@@ -8,6 +8,7 @@ import io.leasefs.protocol.wire.StorageStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Checks whether a cluster has its full redundancy. In both methods, the status {@code leader} must have been fetched
@@ -27,13 +28,7 @@ final class Redundancy {
         } else if (!storage.getIsViewComplete()) {
             problems.add("the leader's view is incomplete");
         }
-        List<String> hungNames = storage.getServersList().stream()
-                .filter(server -> server.getState() == ChunkServerStatus.State.LIVE && server.getHungDisksCount() > 0)
-                .map(ChunkServerStatus::getName)
-                .toList();
-        if (!hungNames.isEmpty()) {
-            problems.add("chunk servers %s have a hung disk".formatted(hungNames));
-        }
+        problems.addAll(listDiskProblems(storage.getServersList()));
         long chunkCount = storage.getUnderReplicatedChunkCount() + storage.getMissingChunkCount();
         if (chunkCount > 0) {
             problems.add(chunkCount + " chunks lack three current replicas");
@@ -70,7 +65,31 @@ final class Redundancy {
         if (!offlineDisks.isEmpty()) {
             problems.add("disks %s are offline".formatted(offlineDisks));
         }
+        problems.addAll(listDiskProblems(storage.getServersList().stream()
+                .filter(server -> server.getFailureDomain().equals(domain))
+                .toList()));
         return problems;
+    }
+
+    /** The replicas on a hung or failing disk count until the disk is out of service, although it serves none. */
+    private static List<String> listDiskProblems(List<ChunkServerStatus> servers) {
+        List<String> problems = new ArrayList<>();
+        List<String> hungNames = listLiveNames(servers, server -> server.getHungDisksCount() > 0);
+        if (!hungNames.isEmpty()) {
+            problems.add("chunk servers %s have a hung disk".formatted(hungNames));
+        }
+        List<String> failingNames = listLiveNames(servers, ChunkServerStatus::getHasFailingDisk);
+        if (!failingNames.isEmpty()) {
+            problems.add("chunk servers %s have a failing disk".formatted(failingNames));
+        }
+        return problems;
+    }
+
+    private static List<String> listLiveNames(List<ChunkServerStatus> servers, Predicate<ChunkServerStatus> filter) {
+        return servers.stream()
+                .filter(server -> server.getState() == ChunkServerStatus.State.LIVE && filter.test(server))
+                .map(ChunkServerStatus::getName)
+                .toList();
     }
 
     static List<String> listMemberProblems(ClusterStatus leader, GroupStatus group) {

@@ -27,6 +27,25 @@ final class RedundancyTest {
     }
 
     @Test
+    void failingDiskIsNeitherSafeNorBackFromMaintenance() {
+        ClusterStatus.Builder status = ClusterStatus.newBuilder();
+        status.getStorageBuilder()
+                .setIsViewComplete(true)
+                .addServersBuilder()
+                .setName("chunk-1")
+                .setFailureDomain("rack-1")
+                .setState(ChunkServerStatus.State.LIVE)
+                .setHasFailingDisk(true);
+
+        assertThat(Redundancy.listProblems(status.build(), new GroupStatus(Map.of())))
+                .containsExactly("chunk servers [chunk-1] have a failing disk");
+        assertThat(Redundancy.listMaintenanceProblems(status.getStorage(), "rack-1"))
+                .containsExactly("chunk servers [chunk-1] have a failing disk");
+        assertThat(Redundancy.listMaintenanceProblems(status.getStorage(), "rack-2"))
+                .isEmpty();
+    }
+
+    @Test
     void clusterWithStuckRecoveryOrPendingSweepIsNotSafe() {
         ClusterStatus.Builder status = ClusterStatus.newBuilder();
         status.getStorageBuilder()

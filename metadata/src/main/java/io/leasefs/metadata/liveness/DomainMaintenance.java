@@ -79,6 +79,11 @@ public final class DomainMaintenance {
             expiryNanos = scope.getNanos() + RETRY_INTERVAL_NANOS;
             scope.proposeEdit(Edit.newBuilder().setEndMaintenanceId(maintenance.getId()), _ -> {});
         }
+        if (findDiskProblem().isPresent()) {
+            // A scan counts the replicas of such a disk. If the disk fails, their removal needs time to arrive.
+            discardScan();
+            nextScanNanos = scope.getNanos() + RETRY_INTERVAL_NANOS;
+        }
         if (scan == null && trackedScan != null && trackedScan.isFinished()) {
             // It comes second, because a replica that is sealed meanwhile moves from the tracked ones to the table.
             scan = sweeper.startAvailabilityScan(ServerState::isInMaintenance);
@@ -177,8 +182,18 @@ public final class DomainMaintenance {
                 .map(server -> server.getHello().getName())
                 .toList();
         return writingNames.isEmpty()
-                ? Optional.empty()
+                ? findDiskProblem()
                 : Optional.of("writers have not left " + joinNames(writingNames));
+    }
+
+    private Optional<String> findDiskProblem() {
+        List<String> names = scope.directory().getServers().stream()
+                .filter(server -> server.isResponsive() && server.isMember() && !server.isInMaintenance())
+                .filter(server -> server.getUsage().getHasFailingDisk()
+                        || server.getUsage().getHungDisksCount() > 0)
+                .map(server -> server.getHello().getName())
+                .toList();
+        return names.isEmpty() ? Optional.empty() : Optional.of("a disk is failing or hung on " + joinNames(names));
     }
 
     private String describeScan() {

@@ -231,6 +231,7 @@ public final class ServerMonitor {
                 .setReplicaCount(usage.getReplicaCount())
                 .addAllFailedDisks(usage.getFailedDisksList())
                 .addAllHungDisks(usage.getHungDisksList())
+                .setHasFailingDisk(usage.getHasFailingDisk())
                 .build();
     }
 }

@@ -112,6 +112,33 @@ class MaintenanceTest extends ScenarioFixture {
         endMaintenance();
     }
 
+    /** A disk fails its checks for 5 s before its server reports the loss of its replicas. */
+    @Test
+    void isNotReadyWhileTheOnlyOtherReplicaIsOnAFailingDisk() throws IOException {
+        List<SimulatedChunkServer> holders =
+                cluster.listSealedReplicaHolders(writeFile(PATH, 1000).getChunkId(0));
+        network.dropMessages(COPY);
+        holders.get(1).crashProcess();
+        startMaintenance(holders.getFirst().getFailureDomain(), 600);
+        runForSeconds(15);
+        assertThat(getMaintenance().getObstacle()).isEmpty();
+
+        getDisk(holders.getLast()).setFailed(true);
+        runForSeconds(2);
+        assertThat(getStorage().getServersList())
+                .filteredOn(ChunkServerStatus::getHasFailingDisk)
+                .hasSize(1);
+        for (int count = 0; count < 100; count++) {
+            assertThat(getMaintenance().getObstacle()).isNotEmpty();
+            cluster.runFor(Duration.ofMillis(100));
+        }
+
+        getDisk(holders.getLast()).setFailed(false);
+        runForSeconds(15);
+        assertThat(getMaintenance().getObstacle()).isEmpty();
+        endMaintenance();
+    }
+
     @Test
     void survivesRestartOfMetadataServersAndThenExpires() throws IOException {
         writeFile(PATH, 10 * CHUNK_BYTES);
