@@ -8,6 +8,7 @@ import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.recovery.RecoveryDecision.CloseFile;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ReportStream;
+import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.protocol.wire.FenceResult;
 import java.util.Collection;
 import java.util.List;
@@ -21,9 +22,25 @@ final class AcceptedLoss {
     /** A scan gives up after 16 unreadable blocks in each MiB, and the next one tries the other blocks first. */
     private static final int REQUIRED_SCAN_COUNT = 17;
 
-    private record ScannedReplica(ReportStream stream, int chunkIndex) {}
+    /**
+     * A restart or a fault of a disk voids a server's scans. It either forgets which blocks have failed, or takes intact ones for
+     * failed and tries them last.
+     */
+    private record ScannedReplica(ReportStream stream, int chunkIndex, int diskFaultCount) {
+        ScannedReplica(ReportStream stream, int chunkIndex) {
+            this(stream, chunkIndex, stream.getServer().getDiskFaultCount());
+        }
+
+        boolean isOutdated() {
+            return !stream.isOpen() || diskFaultCount != stream.getServer().getDiskFaultCount();
+        }
+    }
 
     private final Multiset<ScannedReplica> scans = HashMultiset.create();
+
+    /** The scans since the answers last allowed {@link #maxLength}. No heartbeat shows a brief outage that made them shorter. */
+    private final Multiset<ScannedReplica> scansBelowMaxLength = HashMultiset.create();
+
     private final LeaderScope scope;
     private final FileInode file;
     private SealedPrefix prefix;
@@ -43,17 +60,24 @@ final class AcceptedLoss {
         search.recordAnswer(answer);
     }
 
-    /** Counts an answer about an open chunk if its scan met a read error. A restart of the server voids its scans. */
+    /** Counts an answer about an open chunk if its scan met a read error. */
     void recordScan(ReportStream stream, FenceResult answer) {
-        scans.elementSet().removeIf(replica -> !replica.stream().isOpen());
+        scans.elementSet().removeIf(ScannedReplica::isOutdated);
+        scansBelowMaxLength.elementSet().removeIf(ScannedReplica::isOutdated);
         if (answer.getDamage().getHasReadError()) {
-            scans.add(new ScannedReplica(stream, answer.getChunkIndex()));
+            var replica = new ScannedReplica(stream, answer.getChunkIndex());
+            scans.add(replica);
+            scansBelowMaxLength.add(replica);
         }
     }
 
     /** Asks for what the decision lacks. */
     void prepareDecision(List<ChunkEvidence> chunks) {
-        maxLength = Math.max(maxLength, decideOpenChunks(chunks).length());
+        long length = decideOpenChunks(chunks).length();
+        if (length >= maxLength) {
+            maxLength = length;
+            scansBelowMaxLength.clear();
+        }
         if (scope.getNanos() >= nextMeasurementNanos) {
             measurePrefix();
         }
@@ -87,10 +111,11 @@ final class AcceptedLoss {
 
     /**
      * Returns why the loss cannot be accepted now, or null. A silent server is waited for if this leader has not heard
-     * from all servers yet, or if the file was longer with its answer.
+     * from all servers yet, or if the file was longer with its answer. The latter holds for an offline disk too.
      */
     @Nullable
     String findRefusal(Collection<ChunkRecovery> recoveries, List<ChunkEvidence> chunks, boolean isViewComplete) {
+        boolean wasLonger = decideOpenChunks(chunks).length() < maxLength;
         for (ChunkRecovery recovery : recoveries) {
             if (recovery.getEvidence().isEndProven()) {
                 continue;
@@ -101,7 +126,8 @@ final class AcceptedLoss {
                         .formatted(recovery.getChunkIndex(), joinNames(responsiveNames));
             }
             for (ReportStream stream : recovery.listRescanningMembers()) {
-                int scanCount = scans.count(new ScannedReplica(stream, recovery.getChunkIndex()));
+                int scanCount = (wasLonger ? scansBelowMaxLength : scans)
+                        .count(new ScannedReplica(stream, recovery.getChunkIndex()));
                 if (scanCount < REQUIRED_SCAN_COUNT) {
                     return "Chunk server %s may find more packets among the unreadable blocks of chunk %d. It has finished %d of %d scans."
                             .formatted(
@@ -112,10 +138,16 @@ final class AcceptedLoss {
                 }
             }
             List<String> silentNames = recovery.listUnansweredServers(false);
-            if (!silentNames.isEmpty()
-                    && (!isViewComplete || decideOpenChunks(chunks).length() < maxLength)) {
+            if (!silentNames.isEmpty() && (!isViewComplete || wasLonger)) {
                 return "These silent chunk servers may hold more of chunk %d: %s. %s"
                         .formatted(recovery.getChunkIndex(), joinNames(silentNames), REMEDY);
+            }
+            List<String> offlineNames = recovery.listAwaitedServers().stream()
+                    .filter(this::isDiskAwaited)
+                    .toList();
+            if (!offlineNames.isEmpty() && wasLonger) {
+                return "The offline disks of these chunk servers may hold more of chunk %d: %s. %s"
+                        .formatted(recovery.getChunkIndex(), joinNames(offlineNames), REMEDY);
             }
         }
         if (hasMissingChunk() && (!isViewComplete || prefix.mayGrow())) {
@@ -126,6 +158,12 @@ final class AcceptedLoss {
                 ? "No holder of sealed chunk %d has reported its last flush point yet."
                         .formatted(search.getChunkIndex())
                 : null;
+    }
+
+    private boolean isDiskAwaited(String serverName) {
+        ChunkServerRecord record = scope.state().getChunkServers().findServerByName(serverName);
+        ReportStream stream = record == null ? null : scope.directory().findResponsiveStream(record.getStorageId());
+        return stream != null && scope.directory().getOfflineDisks().isDiskAwaited(stream.getServer());
     }
 
     private boolean hasMissingChunk() {

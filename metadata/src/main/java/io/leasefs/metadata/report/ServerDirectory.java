@@ -167,6 +167,9 @@ public final class ServerDirectory {
 
     void updateUsage(ServerState server, ServerUsage usage) {
         boolean hadSpace = hasSpace(server);
+        if (usage.getHasFailingDisk() || usage.getDiskFailureCount() != server.usage.getDiskFailureCount()) {
+            server.diskFaultCount++;
+        }
         server.usage = usage;
         server.assignedReplicaCount = 0;
         offlineDisks.updateServer(server);

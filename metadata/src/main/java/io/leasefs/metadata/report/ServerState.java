@@ -20,6 +20,7 @@ public final class ServerState implements PlacementCandidate {
     ServerEndpoint readEndpoint = ServerEndpoint.getDefaultInstance();
     ServerUsage usage = ServerUsage.getDefaultInstance();
     int assignedReplicaCount;
+    int diskFaultCount;
     boolean isCutOff;
     boolean isResponsive;
 
@@ -122,6 +123,16 @@ public final class ServerState implements PlacementCandidate {
     @Override
     public double getAvailableFraction() {
         return (double) usage.getAvailableBytes() / (double) Math.max(usage.getCapacityBytes(), 1);
+    }
+
+    /** Returns a number that rises with each heartbeat that shows a failing disk, or a disk that has just left service. */
+    public int getDiskFaultCount() {
+        return diskFaultCount;
+    }
+
+    /** Returns the number of replicas that were placed on the server since its last heartbeat. */
+    public int getAssignedReplicaCount() {
+        return assignedReplicaCount;
     }
 
     public void recordAssignment() {

@@ -8,8 +8,10 @@ import static io.leasefs.simulator.scenario.Messages.matchDestination;
 import static io.leasefs.simulator.scenario.Messages.matchEdit;
 import static io.leasefs.simulator.scenario.Messages.matchSource;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.leasefs.chunkserver.ChunkServerSettings;
 import io.leasefs.client.read.AsyncReader;
 import io.leasefs.client.simulation.SimulatedClient;
@@ -18,6 +20,7 @@ import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.Alert;
 import io.leasefs.protocol.wire.EditRequest;
+import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.PipelineResponse;
 import io.leasefs.protocol.wire.ReadRequest;
 import io.leasefs.protocol.wire.ReplicaState;
@@ -436,9 +439,62 @@ class RecoveryDurabilityTest extends ScenarioFixture {
         getDisk(pipeline.getFirst()).restoreSnapshot(intactDisk);
     }
 
-    /** Only the head has the packet at offset 500,000, and no member has the last. */
     @Test
     void acceptedLossWaitsForRepeatedScans() throws IOException {
+        startRecoveryThatNeedsRepeatedScans();
+        runForSeconds(3);
+
+        assertThat(acceptLossOnceAllowed()).isEqualTo(990_000);
+    }
+
+    /** The outage of 4 s only fails reads. After that of 10 s the server loads the disk again, and its scans start anew. */
+    @ParameterizedTest
+    @CsvSource({"4, true", "4, false", "10, true"})
+    void acceptedLossWaitsForScansAfterADiskOutage(int outageSeconds, boolean waitsForReturn) throws IOException {
+        SimulatedChunkServer head = startRecoveryThatNeedsRepeatedScans();
+        runForSeconds(60);
+
+        getDisk(head).setFailed(true);
+        runForSeconds(outageSeconds);
+        getDisk(head).setFailed(false);
+        if (waitsForReturn) {
+            runForSeconds(5);
+        }
+
+        assertThat(acceptLossOnceAllowed()).isEqualTo(990_000);
+    }
+
+    /** The checks of the disk succeed, so only the shorter answer shows the outage. */
+    @Test
+    void acceptedLossWaitsForScansAfterAnOutageOfTheReplicaFile() throws IOException {
+        SimulatedChunkServer head = startRecoveryThatNeedsRepeatedScans();
+        runForSeconds(60);
+
+        getDisk(head).setOpenFault(path -> path.contains("/") ? new IOException("Input/output error") : null);
+        runForSeconds(4);
+        getDisk(head).setOpenFault(_ -> null);
+
+        assertThat(acceptLossOnceAllowed()).isEqualTo(990_000);
+    }
+
+    @Test
+    void acceptedLossWaitsForOfflineDiskWithWhichTheFileWasLonger() throws IOException {
+        SimulatedChunkServer head = startRecoveryThatNeedsRepeatedScans();
+        runForSeconds(60);
+        getDisk(head).setFailed(true);
+        runForSeconds(10);
+
+        assertThatThrownBy(() -> runAdminCommand(AdminRequest.newBuilder().setAcceptDataLossPath(PATH)))
+                .hasMessageContaining("offline disks");
+
+        runAdminCommand(AdminRequest.newBuilder().setDeclareSilentServersDead(Empty.getDefaultInstance()));
+        assertThat(acceptLossOnceAllowed()).isEqualTo(500_000);
+        getDisk(head).setFailed(false);
+    }
+
+    /** Returns the head. Only it has the packet at offset 500,000, and no member has the last. */
+    @CanIgnoreReturnValue
+    private SimulatedChunkServer startRecoveryThatNeedsRepeatedScans() throws IOException {
         Recording recording = startRecordingInSmallFlushes();
         List<SimulatedChunkServer> pipeline = recording.getPipeline();
         recording.getClient().crashProcess();
@@ -447,7 +503,11 @@ class RecoveryDurabilityTest extends ScenarioFixture {
         pipeline.subList(1, 3).forEach(server -> flipBit(server, recording, 505_000));
         pipeline.forEach(server -> flipBit(server, recording, 995_000));
         var _ = startRecovery();
-        runForSeconds(3);
+        return pipeline.getFirst();
+    }
+
+    /** Returns the length at which the file closes, and deletes it. */
+    private long acceptLossOnceAllowed() throws IOException {
         for (int attempt = 0; attempt < 120 && !cluster.isFileClosed(PATH); attempt++) {
             try {
                 runAdminCommand(AdminRequest.newBuilder().setAcceptDataLossPath(PATH));
@@ -458,7 +518,7 @@ class RecoveryDurabilityTest extends ScenarioFixture {
         long length = cluster.getFile(PATH).extents().getLength();
         cluster.waitForResult(client.getAsyncClient().deletePathPermanently(PATH, false));
 
-        assertThat(length).isEqualTo(990_000);
+        return length;
     }
 
     /** Each fence scans the replica with the read error again, which takes longer than the leader's retry interval. */
