@@ -9,7 +9,7 @@ had returned by its end. A target whose only disk was offline had no space, whic
 
 An independent, model-run test of that fix found a gap: for up to 5 s a disk fails its checks but is not offline, and its server reports no space. A heartbeat
 now says so. Letting the trash's purger wait for such a disk too was undone: the next test showed that errors which take 8 s each then stopped all eviction until
-recordings failed. A failing disk does not count there, as documented.
+recordings failed. The purger now [counts its last space for 20 s](short-disk-outage-purged-the-trash.md).
 
 **Cost.** A rebalance ends up to `dead.server.timeout` later after a disk has failed.
 

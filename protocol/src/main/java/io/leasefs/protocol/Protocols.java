@@ -68,6 +68,9 @@ public final class Protocols {
 
     public static final Duration REPORT_HEARTBEAT_INTERVAL = Duration.ofMillis(500);
 
+    /** For this long a disk's outage causes no purge of the trash. It is well below the time for which a flush waits. */
+    public static final Duration DISK_OUTAGE_GRACE = Duration.ofSeconds(20);
+
     /**
      * A chunk server that refuses the only request of a connection may have taken over another's IP address. From this
      * age on such a connection closes, so that the next one resolves the host name again.

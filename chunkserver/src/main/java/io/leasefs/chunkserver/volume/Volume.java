@@ -93,6 +93,7 @@ public final class Volume {
     private boolean isChecking;
     private boolean needsWriteCheck;
     private int failedCheckCount;
+    private long outageStartNanos;
     private boolean isFailed;
 
     /**
@@ -319,6 +320,17 @@ public final class Volume {
         return !isFailed && failedCheckCount == 0;
     }
 
+    /** Returns the time since the volume ceased to be healthy. Valid while it is not. */
+    long getOutageNanos() {
+        return loop.getNanoTime() - outageStartNanos;
+    }
+
+    private void recordOutageStart() {
+        if (isHealthy()) {
+            outageStartNanos = loop.getNanoTime();
+        }
+    }
+
     long getCapacityBytes() {
         return space.capacityBytes();
     }
@@ -342,6 +354,7 @@ public final class Volume {
     public void markFailed(IOException cause) {
         if (!isFailed) {
             LOG.error("Disk {} is out of service: {}", getName(), cause.toString());
+            recordOutageStart();
             isFailed = true;
             revocableDisk.revokeAccess();
             pendingOperations.abortOperations(new IOException("disk " + getName() + " is out of service", cause));
@@ -425,6 +438,7 @@ public final class Volume {
     private void failCheck(IOException error) {
         isChecking = false;
         needsWriteCheck = true;
+        recordOutageStart();
         if (error instanceof NoSuchFileException
                 || (!(error instanceof ResourceLimitException) && ++failedCheckCount >= MAX_FAILED_CHECK_COUNT)) {
             markFailed(error);

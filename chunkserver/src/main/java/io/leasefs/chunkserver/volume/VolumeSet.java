@@ -4,6 +4,7 @@ import io.leasefs.chunkserver.disk.DirectoryLock;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.disk.WriteMonitor;
 import io.leasefs.chunkserver.store.StoredReplica;
+import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.disk.AttachedDisk;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.EventLoop;
@@ -250,9 +251,14 @@ public final class VolumeSet {
             } else if (!volume.isFailed()) {
                 usage.setHasFailingDisk(true);
             }
+            if (!volume.isHealthy() && volume.getOutageNanos() < Protocols.DISK_OUTAGE_GRACE.toNanos()) {
+                usage.setRecentOutageCapacityBytes(usage.getRecentOutageCapacityBytes() + volume.getCapacityBytes())
+                        .setRecentOutageAvailableBytes(
+                                usage.getRecentOutageAvailableBytes() + volume.getAvailableBytes());
+            }
         }
         if (checkReplicaLimit()) {
-            usage.clearAvailableBytes();
+            usage.clearAvailableBytes().clearRecentOutageAvailableBytes();
         }
         List<WriteMonitor> monitors =
                 listWritableVolumes().stream().map(Volume::getMonitor).toList();

@@ -10,8 +10,6 @@ import org.jspecify.annotations.Nullable;
  * space.
  */
 final class ShortageEstimator {
-    private static final int MIN_HEADROOM_CHUNKS_PER_SERVER = 8;
-    private static final double MIN_HEADROOM_FRACTION = 0.01;
     private static final double MAX_ROUND_FRACTION = 0.1;
 
     /** The space that one round frees lasts this long at the recent rate of consumption. */
@@ -55,13 +53,14 @@ final class ShortageEstimator {
     }
 
     private boolean isNearlyFull(ClusterSpace space) {
-        double headroomBytes = Math.max(computeMinHeadroomBytes(space), space.capacityBytes() * MIN_HEADROOM_FRACTION);
+        double headroomBytes =
+                ClusterSpace.computeHeadroomBytes(space.serverCount(), space.capacityBytes(), chunkSizeBytes);
         return space.availableBytes() < headroomBytes
                 || space.writableServerCount() < Math.min(space.serverCount(), Protocols.REPLICA_COUNT);
     }
 
     private double computeMinHeadroomBytes(ClusterSpace space) {
-        return (double) (chunkSizeBytes * MIN_HEADROOM_CHUNKS_PER_SERVER * space.serverCount());
+        return ClusterSpace.computeHeadroomBytes(space.serverCount(), 0, chunkSizeBytes);
     }
 
     private void updateConsumptionRate(ClusterSpace space, long clockMillis) {

@@ -22,6 +22,7 @@ final class CopyPlanner {
 
     private final LeaderScope scope;
     private final BooleanSupplier isViewComplete;
+    private final BooleanSupplier hasSpaceToDrain;
     private final RepairQueue queue;
     private final PendingDeletes deletes;
     private final SourceRetention retention;
@@ -31,12 +32,14 @@ final class CopyPlanner {
     CopyPlanner(
             LeaderScope scope,
             BooleanSupplier isViewComplete,
+            BooleanSupplier hasSpaceToDrain,
             RepairQueue queue,
             PendingDeletes deletes,
             CopyScheduler copies,
             Runnable onCopyEnd) {
         this.scope = scope;
         this.isViewComplete = isViewComplete;
+        this.hasSpaceToDrain = hasSpaceToDrain;
         this.queue = queue;
         this.deletes = deletes;
         this.retention = new SourceRetention(scope, deletes);
@@ -77,9 +80,11 @@ final class CopyPlanner {
         if (level == Protocols.REPLICA_COUNT - 1 && chunk.hasLaggingReplica()) {
             level = RepairQueue.RECOVERED_LEVEL;
         }
+        boolean isDrainOnly = holders.size() + drainingCount >= chunk.requiredCount;
         if (needsCopy
                 && level == Protocols.REPLICA_COUNT - 1
-                && scope.directory().getOfflineDisks().isReplicaAwaited(chunkId)) {
+                && (scope.directory().getOfflineDisks().isReplicaAwaited(chunkId)
+                        || (isDrainOnly && !hasSpaceToDrain.getAsBoolean()))) {
             queue.putChunk(chunkId, RepairQueue.OFFLINE_DISK_LEVEL, nowNanos);
             return;
         }

@@ -56,7 +56,11 @@ public final class RepairManager implements LocationSweeper.FindingListener {
     private boolean isClosed;
 
     public RepairManager(
-            LeaderScope scope, BooleanSupplier isViewComplete, LocationSweeper sweeper, CopyScheduler copies) {
+            LeaderScope scope,
+            BooleanSupplier isViewComplete,
+            LocationSweeper sweeper,
+            CopyScheduler copies,
+            BooleanSupplier hasSpaceToDrain) {
         this.scope = scope;
         this.isViewComplete = isViewComplete;
         this.sweeper = sweeper;
@@ -66,7 +70,13 @@ public final class RepairManager implements LocationSweeper.FindingListener {
         unknownReplicas = new UnknownReplicas(scope, deletes);
         shortReplicas = new ShortReplicas(scope);
         var copyPlanner = new CopyPlanner(
-                scope, isViewComplete, queue, deletes, copies, () -> requestQueueVisits(MAX_QUEUED_CHUNKS_PER_COPY));
+                scope,
+                isViewComplete,
+                hasSpaceToDrain,
+                queue,
+                deletes,
+                copies,
+                () -> requestQueueVisits(MAX_QUEUED_CHUNKS_PER_COPY));
         reconciler =
                 new ChunkReconciler(scope, isViewComplete, queue, deletes, copyPlanner, rebalancer, unknownReplicas);
         changedChunks = new WorkQueue<>(scope.loop(), MAX_CHANGED_CHUNKS_PER_STEP, this::reconcileChunk);

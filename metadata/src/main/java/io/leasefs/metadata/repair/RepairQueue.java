@@ -19,7 +19,7 @@ final class RepairQueue {
     /** Chunks whose three replicas share a failure domain. They may wait indefinitely, so they must not fill level 2. */
     static final int SINGLE_DOMAIN_LEVEL = Protocols.REPLICA_COUNT;
 
-    /** Chunks with two replicas and a third on a disk that may return soon. They must not fill level 2 either. */
+    /** Chunks with two replicas and a third on a disk that may return soon, or whose drain waits for space. They must not fill level 2 either. */
     static final int OFFLINE_DISK_LEVEL = SINGLE_DOMAIN_LEVEL + 1;
 
     /** Chunks whose last bytes a recovery found on two servers only. Two losses would be their first, so they precede level 2. */

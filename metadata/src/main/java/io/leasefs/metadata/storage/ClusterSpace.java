@@ -4,13 +4,15 @@ import io.leasefs.metadata.namespace.ChunkServerTable;
 import io.leasefs.metadata.report.ServerDirectory;
 import io.leasefs.metadata.report.ServerState;
 import io.leasefs.metadata.wire.ChunkServerRecord;
+import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.ServerUsage;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The raw space of the chunk servers in service. A silent server counts with its last report. One without a working disk
+ * The raw space of the chunk servers in service. A silent server counts with its last report, as does a disk at the start
+ * of an outage. One without a working disk
  * does not count, because no deletion gives it space. Nor does one in maintenance, because it gets no new chunk.
  *
  * @param writableServerCount the servers that have room for two chunks
@@ -22,11 +24,19 @@ public record ClusterSpace(
         double availableBytes,
         double capacityBytes,
         @Nullable ClusterSpace deletingSpace) {
-    /** For this long an offline disk is neither empty nor full. It is well below the time for which a flush waits. */
-    private static final long DISK_OUTAGE_GRACE_NANOS = 20_000_000_000L;
+
+    private static final int MIN_HEADROOM_CHUNKS_PER_SERVER = 8;
+    private static final double MIN_HEADROOM_FRACTION = 0.01;
 
     public ClusterSpace(int serverCount, int writableServerCount, double availableBytes, double capacityBytes) {
         this(serverCount, writableServerCount, availableBytes, capacityBytes, null);
+    }
+
+    /** Returns the free space below which the leader purges the trash early. */
+    public static double computeHeadroomBytes(int serverCount, double capacityBytes, long chunkSizeBytes) {
+        return Math.max(
+                (double) (chunkSizeBytes * MIN_HEADROOM_CHUNKS_PER_SERVER * serverCount),
+                capacityBytes * MIN_HEADROOM_FRACTION);
     }
 
     /** Returns the space of the servers whose next reports can show the effect of an eviction. */
@@ -44,10 +54,11 @@ public record ClusterSpace(
                 if (server == null
                         || (server.isResponsive()
                                 && server.getUsage().hasDiskOfflineNanos()
-                                && server.getUsage().getDiskOfflineNanos() < DISK_OUTAGE_GRACE_NANOS)) {
+                                && server.getUsage().getDiskOfflineNanos() < Protocols.DISK_OUTAGE_GRACE.toNanos())) {
                     return null;
                 }
-                if (server.getUsage().getCapacityBytes() > 0 && !server.isInMaintenance()) {
+                if ((server.hasWorkingDisk() || server.getUsage().getRecentOutageCapacityBytes() > 0)
+                        && !server.isInMaintenance()) {
                     servers.add(server);
                 }
             }
@@ -68,7 +79,7 @@ public record ClusterSpace(
         ServerUsage usage = server.getUsage();
         // is_hung covers only the disks that have space, so a full server never sets it.
         boolean isHung = usage.getIsHung() || (usage.getAvailableBytes() == 0 && usage.getHungDisksCount() > 0);
-        return server.isResponsive() && !directory.isSuspended(server) && !isHung;
+        return server.isResponsive() && server.hasWorkingDisk() && !directory.isSuspended(server) && !isHung;
     }
 
     private static ClusterSpace sumSpace(
@@ -81,11 +92,12 @@ public record ClusterSpace(
         double capacityBytes = 0;
         for (ServerState server : servers) {
             ServerUsage usage = server.getUsage();
-            if (directory.hasSpace(server) && usage.getAvailableBytes() >= 2 * chunkSizeBytes) {
+            if ((directory.hasSpace(server) && usage.getAvailableBytes() >= 2 * chunkSizeBytes)
+                    || usage.getRecentOutageAvailableBytes() >= 2 * chunkSizeBytes) {
                 writableCount++;
             }
-            availableBytes += (double) usage.getAvailableBytes();
-            capacityBytes += (double) usage.getCapacityBytes();
+            availableBytes += (double) (usage.getAvailableBytes() + usage.getRecentOutageAvailableBytes());
+            capacityBytes += (double) (usage.getCapacityBytes() + usage.getRecentOutageCapacityBytes());
         }
         return new ClusterSpace(servers.size(), writableCount, availableBytes, capacityBytes, deletingSpace);
     }

@@ -62,13 +62,16 @@ final class Decommissions {
                         "Mount those disks. If one is destroyed, restart the server without its directory."));
             } else {
                 server.setDecommission(Decommission.DRAINING);
-                status.addAlerts(createAlert(
-                        "server_draining",
-                        server.getState() == ChunkServerStatus.State.LIVE
-                                ? "Decommissioned chunk server %s still holds %d replicas."
-                                        .formatted(name, server.getReplicaCount())
-                                : "Decommissioned chunk server " + name + " is not live, so its progress is unknown.",
-                        "Keep it running until it is drained, or run `leasefs admin recommission " + name + "`."));
+                status.addAlerts(
+                        createAlert(
+                                "server_draining",
+                                server.getState() == ChunkServerStatus.State.LIVE
+                                        ? "Decommissioned chunk server %s still holds %d replicas."
+                                                .formatted(name, server.getReplicaCount())
+                                        : "Decommissioned chunk server " + name
+                                                + " is not live, so its progress is unknown.",
+                                "Keep it running until it is drained, or run `leasefs admin recommission " + name
+                                        + "`. If the other servers are nearly full, add servers or run `leasefs trash empty`."));
             }
         }
     }

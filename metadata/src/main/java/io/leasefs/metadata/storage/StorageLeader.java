@@ -82,7 +82,8 @@ public final class StorageLeader implements ReportListener {
         monitor = new ServerMonitor(scope, settings);
         peerLinks = new PeerLinkMonitor(scope);
         copies = new CopyScheduler(scope);
-        repair = new RepairManager(scope, monitor::isViewComplete, sweeper, copies);
+        repair = new RepairManager(
+                scope, monitor::isViewComplete, sweeper, copies, new DrainBudget(scope, copies)::allowsCopy);
         recoveries = new RecoveryManager(scope, monitor::isViewComplete, copies, flushes);
         delayedDeletes = new DelayedDeletes(scope);
         lossGuard = new MetadataLossGuard(context, term.getGeneration());

@@ -65,7 +65,7 @@ class ChunkReconcilerTest {
                 () -> true,
                 queue,
                 deletes,
-                new CopyPlanner(scope, () -> true, queue, deletes, copies, () -> {}),
+                new CopyPlanner(scope, () -> true, () -> true, queue, deletes, copies, () -> {}),
                 new Rebalancer(scope, copies, deletes),
                 new UnknownReplicas(scope, deletes));
 

@@ -375,6 +375,70 @@ final class TrashTest extends LifecycleFixture {
         assertThat(listTrash("/")).hasSizeBetween(20, 29);
     }
 
+    /**
+     * An outage of 3 s only fails the checks of the disk. One of 8 s takes it out of service. The second ends before the
+     * dead-server timeout, after which repair would fill the other servers.
+     */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 8})
+    void evictsNothingDuringShortOutagesOfTheDiskWithTheFreeSpace(int outageSeconds) throws IOException {
+        SimulatedChunkServer enlargedServer = fillTrashWithSpaceOnOneServer();
+
+        for (int count = 0; count < 2; count++) {
+            enlargedServer.getDisks().forEach(disk -> disk.setFailed(true));
+            cluster.runFor(Duration.ofSeconds(outageSeconds));
+            enlargedServer.getDisks().forEach(disk -> disk.setFailed(false));
+            cluster.runFor(Duration.ofSeconds(14));
+        }
+
+        assertThat(listTrash("/")).hasSize(30);
+    }
+
+    @Test
+    void evictsDuringLongOutageOfTheDiskWithTheFreeSpace() throws IOException {
+        fillTrashWithSpaceOnOneServer().getDisks().forEach(disk -> disk.setFailed(true));
+
+        cluster.runFor(Duration.ofSeconds(28));
+
+        assertThat(listTrash("/")).hasSizeLessThan(30);
+    }
+
+    private SimulatedChunkServer fillTrashWithSpaceOnOneServer() throws IOException {
+        fillClusterToEvictionThreshold();
+        SimulatedChunkServer enlargedServer = cluster.getChunkServers().getFirst();
+        limitDiskCapacity(List.of(enlargedServer), 64 << 20);
+        deleteOldFiles();
+        cluster.runFor(Duration.ofSeconds(10));
+        assertThat(listTrash("/")).hasSize(30);
+        return enlargedServer;
+    }
+
+    /** The other servers need about 5 MiB each for the replicas of the decommissioned one. */
+    @Test
+    void decommissionWaitsForSpaceInsteadOfCausingEvictions() throws IOException {
+        limitDiskCapacity(cluster.getChunkServers(), 24 << 20);
+        writeOldFiles();
+        for (int index = 0; getAvailableBytes() >= 6 * 40 * CHUNK_SIZE_BYTES; index++) {
+            client.writeFile("/kept/" + index, cluster.generateBytes(4 * CHUNK_SIZE_BYTES));
+            cluster.runFor(Duration.ofSeconds(1));
+        }
+        deleteOldFiles();
+
+        cluster.waitForResult(asyncClient.runAdminCommand(AdminRequest.newBuilder()
+                .setDecommissionServerName(cluster.getChunkServers().getFirst().toString())
+                .build()));
+        cluster.runFor(Duration.ofSeconds(60));
+
+        assertThat(listTrash("/")).hasSize(30);
+        assertThat(cluster.getChunkServers().getFirst().getReportedReplicas()).isNotEmpty();
+        for (TrashEntryStatus entry : listTrash("/")) {
+            restorePath(entry.getPath());
+        }
+        cluster.waitForResult(asyncClient.deletePathPermanently("/old", true));
+        cluster.waitUntil(
+                () -> cluster.getChunkServers().getFirst().getReportedReplicas().isEmpty(), Duration.ofMinutes(2));
+    }
+
     private void fillClusterToEvictionThreshold() throws IOException {
         limitDiskCapacity(cluster.getChunkServers(), 24 << 20);
         writeOldFiles();
