@@ -25,6 +25,8 @@ import io.leasefs.testkit.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class PipelineTest {
     private static final int WRITE_BUFFER_BYTES = 1 << 20;
@@ -257,17 +259,28 @@ final class PipelineTest {
                 .isEqualTo(expectedSuspect.getEndpoint().getStorageId());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void servesOtherPipelinesWhileDownstreamServerIsPaused(boolean pausesTail) {
+        checkOtherPipelineDuringPause(pausesTail, 600_000);
+    }
+
     @Test
-    @ExpectedFailure("a paused server holds the write buffers of the head before it, and so its other writers, for 4 s")
-    void servesOtherPipelinesWhileDownstreamServerIsPaused() {
+    @ExpectedFailure(
+            "a paused server for which over 2.4 times the buffer limit waits holds the head's other writers for 4 s")
+    void servesOtherPipelinesWhileManyBytesWaitForPausedServer() {
+        checkOtherPipelineDuringPause(false, 1_500_000);
+    }
+
+    private static void checkOtherPipelineDuringPause(boolean pausesTail, int blockedEndOffset) {
         var limitedFixture = new ChunkServerFixture(
                 new ChunkServerSettings(Duration.ofDays(21), 16 << 20, 64 << 20, 300_000, 1 << 30, 16_384));
         Writer blockedWriter = limitedFixture.writeChunk(0, 100);
         Writer otherWriter = limitedFixture.openWriter(
-                limitedFixture.describeCreate(1).setMembers(1, limitedFixture.spare.getEndpoint()));
-        limitedFixture.middle.host.pauseProcess();
+                limitedFixture.describeCreate(1).setMembers(pausesTail ? 2 : 1, limitedFixture.spare.getEndpoint()));
+        (pausesTail ? limitedFixture.tail : limitedFixture.middle).host.pauseProcess();
 
-        blockedWriter.sendRange(100, 600_000);
+        blockedWriter.sendRange(100, blockedEndOffset);
         otherWriter.sendRange(0, 100);
         limitedFixture.scheduler.runFor(Duration.ofSeconds(2));
 

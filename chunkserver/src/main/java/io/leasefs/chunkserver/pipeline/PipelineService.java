@@ -68,7 +68,7 @@ public final class PipelineService {
         this.replicaManager = replicaManager;
         this.downstreamPool = new PipelinePool(loop, network);
         this.watches = new WatchRegistry(table);
-        this.bufferLimiter = new WriteBufferLimiter(loop, writeBufferBytes);
+        this.bufferLimiter = new WriteBufferLimiter(loop, writeBufferBytes, writeStreams);
         table.addChangeListener(watches::notifyWatches);
         volumes.addHealthListener(this::publishDelays);
         volumes.addStallListener(volume -> List.copyOf(writeStreams).forEach(stream -> stream.failIfStoredOn(volume)));

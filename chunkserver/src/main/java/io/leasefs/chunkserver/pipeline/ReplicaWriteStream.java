@@ -63,6 +63,11 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
     private boolean isDelayPublished;
     private boolean isClosed;
 
+    /** Whether packets were acknowledged since the last {@link #updateBlockedBytes}. */
+    private boolean hasAcknowledged;
+
+    private boolean isBlocked;
+
     ReplicaWriteStream(PipelineService service, PipelineSession session, long streamId, CreateReplica create) {
         this.service = service;
         this.session = session;
@@ -176,6 +181,23 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
                     .setIsIdle(isIdle)
                     .build());
         }
+    }
+
+    boolean hasAcknowledgedToWriter() {
+        return hasAcknowledged && isHead();
+    }
+
+    /**
+     * Returns the pending bytes of a blocked stream, or 0. A stream is blocked from when it waits only for the next server while
+     * {@code areWritersStalled}, until its next acknowledgement.
+     */
+    long updateBlockedBytes(boolean areWritersStalled) {
+        boolean waitsForDownstream = !pendingAppends.isEmpty()
+                && PacketSequence.includesProgress(
+                        localProgress, pendingAppends.getFirst().progress());
+        isBlocked = !hasAcknowledged && (isBlocked || (areWritersStalled && waitsForDownstream));
+        hasAcknowledged = false;
+        return isBlocked ? pendingBytes : 0;
     }
 
     void answerProbe() {
@@ -362,6 +384,7 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
             return;
         }
         pendingBytes -= releasedBytes;
+        hasAcknowledged = true;
         service.statistics.writtenBytes += releasedBytes;
         session.sendResponse(streamId, PipelineResponse.newBuilder().setAcknowledged(acknowledged));
         if (isHead()) {

@@ -4,6 +4,7 @@ import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.protocol.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -20,15 +21,25 @@ final class WriteBufferLimiter {
 
     private static final Duration MAX_RELEASE_DELAY = Duration.ofSeconds(2);
 
+    private static final Duration BLOCKED_CHECK_INTERVAL = Duration.ofMillis(500);
+
     private final EventLoop loop;
     private final long limitBytes;
+    private final Collection<ReplicaWriteStream> streams;
     private List<PipelineSession> pausedSessions = new ArrayList<>();
     private long usedBytes;
 
     /** The used bytes of ended streams that wait for a hung disk. */
     private long stalledBytes;
 
-    WriteBufferLimiter(EventLoop loop, long limitBytes) {
+    /** The used bytes of open streams that wait for an unresponsive server, as of the last check. */
+    private long blockedBytes;
+
+    private boolean isCheckScheduled;
+
+    /** @param streams is a view of the server's open write streams */
+    WriteBufferLimiter(EventLoop loop, long limitBytes, Collection<ReplicaWriteStream> streams) {
+        this.streams = streams;
         this.loop = loop;
         this.limitBytes = limitBytes;
     }
@@ -38,6 +49,7 @@ final class WriteBufferLimiter {
         usedBytes += byteCount;
         if (countPausingBytes() > limitBytes && session.pauseReading()) {
             pausedSessions.add(session);
+            scheduleBlockedCheck();
         }
     }
 
@@ -72,9 +84,34 @@ final class WriteBufferLimiter {
         });
     }
 
-    /** Bytes that wait for a hung disk pause the writers of the other disks only at the hard limit. */
+    private void scheduleBlockedCheck() {
+        if (!isCheckScheduled) {
+            isCheckScheduled = true;
+            loop.schedule(BLOCKED_CHECK_INTERVAL.toNanos(), this::checkBlockedStreams);
+        }
+    }
+
+    /** A saturated cluster still acknowledges some writer's packets in each interval, so its streams do not count as blocked. */
+    private void checkBlockedStreams() {
+        isCheckScheduled = false;
+        boolean areWritersStalled =
+                !pausedSessions.isEmpty() && streams.stream().noneMatch(ReplicaWriteStream::hasAcknowledgedToWriter);
+        blockedBytes = 0;
+        for (ReplicaWriteStream stream : streams) {
+            blockedBytes += stream.updateBlockedBytes(areWritersStalled);
+        }
+        releaseBytes(0);
+        if (blockedBytes > 0 || !pausedSessions.isEmpty()) {
+            scheduleBlockedCheck();
+        }
+    }
+
+    /** Bytes that wait for a hung disk pause the writers of the other disks only at the hard limit. Blocked ones leave half a limit below it for the streams of other servers. */
     private long countPausingBytes() {
-        return usedBytes - Math.min(stalledBytes, (HARD_LIMIT_FACTOR - 1) * limitBytes);
+        return usedBytes
+                - Math.min(
+                        stalledBytes + Math.min(blockedBytes, limitBytes + limitBytes / 2),
+                        (HARD_LIMIT_FACTOR - 1) * limitBytes);
     }
 
     void releaseBytes(long byteCount) {
