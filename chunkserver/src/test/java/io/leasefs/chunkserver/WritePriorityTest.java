@@ -22,6 +22,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 final class WritePriorityTest {
     private static final Duration SYNC_TIME = Duration.ofMillis(20);
 
+    /** The batch with the packets, and the one that commits it. */
+    private static final int SYNCS_PER_LOG_FLUSH = 2;
+
     private ChunkServerFixture fixture = new ChunkServerFixture(ChunkServerSettings.DEFAULT, StoreType.LOG);
     private int syncCount;
 
@@ -40,7 +43,7 @@ final class WritePriorityTest {
         writer.sendPacket(1_000_100, 0, true);
         fixture.waitUntil(() -> writer.acknowledged.getFlushPoint() == 1_000_100);
 
-        assertThat(syncCount).isOne();
+        assertThat(syncCount).isEqualTo(storeType == StoreType.LOG ? SYNCS_PER_LOG_FLUSH : 1);
         fixture.tail.restartServer();
         assertThat(fixture.tail.readChunk(0, PIPELINE_ID, 0, 1_000_100)).isNull();
     }
@@ -123,7 +126,7 @@ final class WritePriorityTest {
         fixture.scheduler.runFor(Duration.ofMillis(300));
 
         assertThat(writer.acknowledged.getFlushPoint()).isEqualTo(200);
-        assertThat(syncCount).isOne();
+        assertThat(syncCount).isEqualTo(SYNCS_PER_LOG_FLUSH);
     }
 
     @Test

@@ -197,9 +197,9 @@ public abstract class AbstractReplicaStoreTest {
         @Test
         void keepsEveryConfirmedStepWhenPowerFailsAtAnyOperation() throws IOException {
             int interruptedCount = 0;
-            for (int seed = 0; seed < 400; seed++) {
+            for (int seed = 0; seed < 560; seed++) {
                 fixture = new StoreFixture(getStoreType(), seed, null);
-                int[] remainingOperationCount = {1 + seed % 20};
+                int[] remainingOperationCount = {seed < 400 ? 1 + seed % 20 : 21 + seed % 8};
                 fixture.simulatedDisk.observeOperations(_ -> {
                     if (--remainingOperationCount[0] == 0) {
                         fixture.host.cutPower();
@@ -224,7 +224,7 @@ public abstract class AbstractReplicaStoreTest {
                     verifyConfirmedSteps(replica, fenced.isDone(), sealed.isDone());
                 }
             }
-            assertThat(interruptedCount).isBetween(100, 399);
+            assertThat(interruptedCount).isBetween(100, 559);
         }
 
         @Test

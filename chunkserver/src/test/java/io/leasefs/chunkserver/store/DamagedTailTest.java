@@ -9,11 +9,13 @@ import io.leasefs.chunkserver.store.log.LogReplicaStoreTest.LogStoreType;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
+import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.SimulatedDisk;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A load tells damage in the last write of an open replica from an interrupted write, whatever the payload is. */
 final class DamagedTailTest {
@@ -157,6 +160,64 @@ final class DamagedTailTest {
                         FIRST_PAYLOAD_BYTES, FIRST_PAYLOAD_BYTES + LAST_PAYLOAD_BYTES, FIRST_PAYLOAD_BYTES));
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void logKeepsOrReportsAcknowledgedFlushWithAnyZeroedSector(Payload payload) throws IOException {
+        checkZeroedSectorsOfAcknowledgedFlush(StoreType.LOG, payload);
+    }
+
+    @Test
+    @ExpectedFailure("in the file store, a zeroed sector of the last packet looks like one that was never written")
+    void fileKeepsOrReportsAcknowledgedFlushWithAnyZeroedSector() throws IOException {
+        checkZeroedSectorsOfAcknowledgedFlush(StoreType.FILE, Payload.RANDOM);
+    }
+
+    private void checkZeroedSectorsOfAcknowledgedFlush(StoreType storeType, Payload payload) throws IOException {
+        writeAcknowledgedReplica(storeType, payload.createBytes());
+
+        for (int position = writePosition; position < storedBytes.length; ) {
+            int length = Math.min(SECTOR_BYTES - position % SECTOR_BYTES, storedBytes.length - position);
+            UnsealedReplica loaded = loadWithBytes(position, new byte[length]);
+            if (loaded.getDamage() == null) {
+                assertThat(loaded.getDurable().getFlushPoint())
+                        .as("position %d", position)
+                        .isEqualTo(FIRST_PAYLOAD_BYTES + payload.length);
+            }
+            position += length;
+        }
+    }
+
+    /** A start that follows a checkpoint does not replay the batch again. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void logCutsWriteAtItsHoleUnlessItWasCommitted(boolean isCommitted) throws IOException {
+        UnsealedReplica replica = createReplica(StoreType.LOG);
+        appendPacket(replica, createRandomBytes(FIRST_PAYLOAD_BYTES), true);
+        for (int index = 0; index < 3; index++) {
+            replica.deferPackets(
+                    TestPackets.createPacket(
+                            fixture.process.getAllocator(), FIRST_PAYLOAD_BYTES + index * 10_000L, 10_000, index == 2),
+                    fixture);
+        }
+        replica.endDeferral();
+        fixture.waitUntil(() -> replica.getDurable().getFlushPoint() == FIRST_PAYLOAD_BYTES + 30_000);
+        fixture.host.cutPower();
+        try (DiskFile file = fixture.simulatedDisk.mountDisk().openFile("log/1.segment")) {
+            long commitPosition = file.getSize() - Disk.BLOCK_BYTES;
+            // The write takes eight blocks, and the fourth lies within its second packet.
+            file.writeBytes(commitPosition - 5 * Disk.BLOCK_BYTES, ByteBuffer.allocate(SECTOR_BYTES));
+            file.truncate(isCommitted ? file.getSize() : commitPosition);
+            file.sync();
+        }
+
+        for (int idleSeconds : new int[] {0, 5, 0}) {
+            UnsealedReplica loaded = fixture.restartWithOneReplica(UnsealedReplica.class);
+            assertThat(loaded.getDurable().getEndOffset()).isEqualTo(FIRST_PAYLOAD_BYTES + 10_000);
+            assertThat(loaded.getDamage() != null).isEqualTo(isCommitted);
+            fixture.scheduler.runFor(Duration.ofSeconds(idleSeconds));
+        }
+    }
+
     private static byte[] createRandomBytes(int length) {
         var bytes = new byte[length];
         new Random(length).nextBytes(bytes);
@@ -168,7 +229,19 @@ final class DamagedTailTest {
         return fixture.createReplica();
     }
 
-    private void writeReplica(StoreType storeType, byte[] lastPayload) {
+    /** Leaves out the batch that commits the last write, as a power loss during it or an earlier release does. */
+    private void writeReplica(StoreType storeType, byte[] lastPayload) throws IOException {
+        writeAcknowledgedReplica(storeType, lastPayload);
+        if (storeType == StoreType.LOG) {
+            try (DiskFile file = fixture.simulatedDisk.mountDisk().openFile(path)) {
+                file.truncate(storedBytes.length - Disk.BLOCK_BYTES);
+                file.sync();
+            }
+            snapshot = fixture.simulatedDisk.takeSnapshot();
+        }
+    }
+
+    private void writeAcknowledgedReplica(StoreType storeType, byte[] lastPayload) {
         UnsealedReplica replica = createReplica(storeType);
         appendPacket(replica, createRandomBytes(FIRST_PAYLOAD_BYTES), false);
         locatePacket(storeType, appendPacket(replica, lastPayload, true));

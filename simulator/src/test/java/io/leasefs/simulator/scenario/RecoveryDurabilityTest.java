@@ -1,5 +1,6 @@
 package io.leasefs.simulator.scenario;
 
+import io.leasefs.chunkserver.store.StoreType;
 import static io.leasefs.simulator.scenario.Messages.ACKNOWLEDGEMENT;
 import static io.leasefs.simulator.scenario.Messages.APPEND;
 import static io.leasefs.simulator.scenario.Messages.FENCE;
@@ -560,10 +561,21 @@ class RecoveryDurabilityTest extends ScenarioFixture {
         }
     }
 
-    /** The page cache, less one sector, stands for the part of an unsynced write that a power loss keeps. */
     @Test
-    @ExpectedFailure("A recovery waits for an operator if the only remaining replica has a hole in an unsynced write")
     void recoversOnlyReplicaWhoseUnsyncedWriteWasStoredOutOfOrder() throws IOException {
+        checkRecoveryAfterWriteOutOfOrder(StoreType.LOG);
+    }
+
+    @Test
+    @ExpectedFailure("A recovery waits for an operator if the only remaining replica file has a hole in an unsynced write")
+    void recoversOnlyReplicaFileWhoseUnsyncedWriteWasStoredOutOfOrder() throws IOException {
+        checkRecoveryAfterWriteOutOfOrder(StoreType.FILE);
+    }
+
+    /** The page cache, less one sector, stands for the part of an unsynced write that a power loss keeps. */
+    private void checkRecoveryAfterWriteOutOfOrder(StoreType type) throws IOException {
+        storeType = type;
+        startCluster(1);
         Recording recording = startRecording(1000);
         List<SimulatedChunkServer> pipeline = recording.getPipeline();
         SimulatedChunkServer head = pipeline.getFirst();

@@ -55,7 +55,8 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
     }
 
     @Override
-    protected CompletableFuture<?> storePackets(long position, List<ByteBuffer> packets, boolean isUrgent) {
+    protected CompletableFuture<?> storePackets(
+            long position, List<ByteBuffer> packets, boolean isUrgent, boolean hasFlushPoint) {
         return DiskTasks.submitAction(appendExecutor, store.loop, () -> {
             DiskFile file = appendFile != null ? appendFile : store.disk.openFile(getPath());
             if (appendFile == null && store.openFilePermits.tryAcquire()) {

@@ -128,8 +128,10 @@ final class Catalog {
         segment.payloadBytes += batch.payloadBytes();
         long paddingBytes = batch.getEndAddress() - batch.address() - batch.payloadBytes();
         // A move joins small appends and drops their padding. Other batches would be padded again.
-        if (paddingBytes > batch.payloadBytes() / MIN_PAYLOAD_BYTES_PER_PADDING_BYTE
-                && batch.table().getRecordsList().stream().anyMatch(LogRecord::hasAppend)) {
+        boolean isCommitOnly = batch.payloadBytes() == 0 && batch.table().getRecordsCount() == 0;
+        Batch causingBatch = isCommitOnly ? Batch.fromCopy(batch.table().getPrevious()) : batch;
+        if (paddingBytes > causingBatch.payloadBytes() / MIN_PAYLOAD_BYTES_PER_PADDING_BYTE
+                && causingBatch.table().getRecordsList().stream().anyMatch(LogRecord::hasAppend)) {
             segment.paddingBytes += paddingBytes;
         }
         for (LogRecord record : batch.table().getRecordsList()) {

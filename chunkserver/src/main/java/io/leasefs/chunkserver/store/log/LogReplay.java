@@ -13,6 +13,8 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +40,9 @@ final class LogReplay {
 
     /** Those of the failed reads that no copy of a table has replaced. */
     private final LongList unreadAddresses = new LongArrayList();
+
+    /** The applied batches that no later one repeats, and after which none is damaged. They have no acknowledged flush. */
+    private final List<Batch> uncommittedBatches = new ArrayList<>();
 
     /** The address after the last batch that the catalog includes. */
     private long appliedAddress;
@@ -91,7 +96,10 @@ final class LogReplay {
     }
 
     /** Appends unreadable bytes to the replicas that may have lost records. Follows the last segment. */
-    void finishReplay() {
+    void finishReplay() throws ResourceLimitException {
+        for (Batch batch : uncommittedBatches) {
+            TornAppends.cutTornAppends(disk, catalog, batch);
+        }
         if (damagedAddress != NO_DAMAGE) {
             suspectUnsealedReplicas();
         }
@@ -165,6 +173,11 @@ final class LogReplay {
 
     private void applyBatch(Batch batch) {
         catalog.applyBatch(batch);
+        if (batch.table().hasPrevious()) {
+            uncommittedBatches.removeIf(
+                    other -> other.address() == batch.table().getPrevious().getAddress());
+        }
+        uncommittedBatches.add(batch);
         for (LogRecord record : batch.table().getRecordsList()) {
             if (record.hasAppend()) {
                 // The position of the append shows whether bytes are missing before it.
@@ -187,6 +200,8 @@ final class LogReplay {
     }
 
     private void recordDamage(long address, String reason) {
+        // The damaged batch may have committed the last one.
+        uncommittedBatches.removeIf(batch -> batch.getEndAddress() == appliedAddress);
         if (address < damagedAddress) {
             damagedAddress = address;
             LOG.error(

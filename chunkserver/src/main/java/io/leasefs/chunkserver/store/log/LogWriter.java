@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Packets that a caller waits for, creations and fences start a batch at once. Other records keep their order with
  * those, but wait briefly to share such a batch. Bulk bytes fill what the {@link BatchBudget} allows.
  *
+ * <p>A flush also waits for the next batch: see {@link #commitLastBatch}.
+ *
  * <p>A batch is applied to the catalog before its futures complete. A failed batch fails all of them and ends its
  * segment, so a failed sync is never followed by another on the same file.
  */
@@ -67,7 +69,7 @@ final class LogWriter {
 
         /** Applies to a request in the foreground queue. */
         boolean isUrgent() {
-            return record != null && (record.hasAppend() || record.hasHeader());
+            return record == null ? payloadBytes == 0 : record.hasAppend() || record.hasHeader();
         }
     }
 
@@ -165,6 +167,14 @@ final class LogWriter {
      */
     CompletableFuture<Long> writeBlob(List<ByteBuffer> bytes, boolean isBackground) {
         return submitRequest(null, bytes, isBackground);
+    }
+
+    /**
+     * Completes once a later batch is durable, which may be empty. That batch repeats the records of the last one, and so proves
+     * to a start that the last one was synced. Without it, a sector that the device has zeroed looks like one that was never written.
+     */
+    CompletableFuture<Long> commitLastBatch() {
+        return submitRequest(null, List.of(), false);
     }
 
     /** Makes the next batch start a segment, so that the current one can be reclaimed. */

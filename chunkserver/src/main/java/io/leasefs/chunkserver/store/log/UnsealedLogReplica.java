@@ -76,7 +76,8 @@ final class UnsealedLogReplica extends AbstractUnsealedReplica {
     }
 
     @Override
-    protected CompletableFuture<?> storePackets(long position, List<ByteBuffer> packets, boolean isUrgent) {
+    protected CompletableFuture<?> storePackets(
+            long position, List<ByteBuffer> packets, boolean isUrgent, boolean hasFlushPoint) {
         if (getExtents().getCount() >= MAX_EXTENT_COUNT) {
             return CompletableFuture.supplyAsync(() -> 0L, log.loop())
                     .thenCompose(_ -> CompletableFuture.failedFuture(new DiskFullException(
@@ -89,9 +90,12 @@ final class UnsealedLogReplica extends AbstractUnsealedReplica {
         if (!isCopy) {
             store.getWriteBehind().recordAppend(serialNumber, position, packets);
         }
-        return log.writer()
-                .writePackets(serialNumber, position, packets, isCopy || !isUrgent)
-                .thenRun(() -> store.getWriteBehind().writeBufferedBytes(serialNumber));
+        CompletableFuture<Long> write = log.writer().writePackets(serialNumber, position, packets, isCopy || !isUrgent);
+        // A copy needs no commit, because the record that installs it follows its packets.
+        if (hasFlushPoint && !isCopy) {
+            write = write.thenCompose(_ -> log.writer().commitLastBatch());
+        }
+        return write.thenRun(() -> store.getWriteBehind().writeBufferedBytes(serialNumber));
     }
 
     /** A large flush takes twice the share of bulk bytes, but no more, because other flushes wait for its batch. */

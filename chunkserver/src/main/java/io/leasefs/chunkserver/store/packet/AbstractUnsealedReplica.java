@@ -94,7 +94,8 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
     protected abstract <T> T readStoredPackets(PacketRead<T> read) throws IOException;
 
     /** Makes {@code packets} durable after the first {@code position} bytes. Never completes inline. */
-    protected abstract CompletableFuture<?> storePackets(long position, List<ByteBuffer> packets, boolean isUrgent);
+    protected abstract CompletableFuture<?> storePackets(
+            long position, List<ByteBuffer> packets, boolean isUrgent, boolean hasFlushPoint);
 
     /** Returns the size from which the queued packets are split over several calls of {@link #storePackets}. */
     protected long getWriteLimitBytes(boolean isUrgent) {
@@ -395,11 +396,23 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
         for (ByteBuf packets : batch) {
             Collections.addAll(sources, packets.nioBuffers());
         }
+        boolean hasFlushPoint = batch.stream().anyMatch(AbstractUnsealedReplica::hasFlushPoint);
         DiskTasks.handleResult(
                 loop,
-                storePackets(indexBuilder.getPacketBytes(), sources, isWriteUrgent),
+                storePackets(indexBuilder.getPacketBytes(), sources, isWriteUrgent, hasFlushPoint),
                 _ -> completeWrite(batch, listener),
                 error -> failWrite(batch, error, listener));
+    }
+
+    private static boolean hasFlushPoint(ByteBuf packets) {
+        for (int packetIndex = packets.readerIndex();
+                packetIndex < packets.writerIndex();
+                packetIndex += Packets.getPacketLength(packets, packetIndex)) {
+            if (Packets.isFlushPoint(packets, packetIndex)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void completeWrite(List<ByteBuf> batch, AppendListener listener) {

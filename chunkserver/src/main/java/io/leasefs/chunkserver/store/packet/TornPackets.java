@@ -5,6 +5,7 @@ import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Packets;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.util.stream.IntStream;
 
 /**
@@ -12,13 +13,21 @@ import java.util.stream.IntStream;
  * as zeros. A payload may have zeros of its own, so a packet is not torn if a damaged length, or one damaged byte, explains
  * its checksum.
  */
-final class TornPackets {
+public final class TornPackets {
     private static final int SECTOR_BYTES = 512;
 
     /** Includes a sector that starts at the last byte of the longest packet. */
     static final int MAX_INSPECTED_BYTES = Packets.HEADER_BYTES + Packets.MAX_PAYLOAD_BYTES + SECTOR_BYTES;
 
     private TornPackets() {}
+
+    /** Returns the length of the intact packets at the start of {@code packets} if a torn one follows, and otherwise the whole length. */
+    public static int findTornPacket(ByteBuffer packets, ChunkId chunkId) {
+        ByteBuf buffer = Unpooled.wrappedBuffer(packets);
+        int index = PacketReader.addIntactPackets(new PacketIndexBuilder(), buffer, chunkId);
+        ByteBuf tail = buffer.slice(index, Math.min(buffer.writerIndex() - index, MAX_INSPECTED_BYTES));
+        return isTorn(tail, chunkId) ? index : buffer.writerIndex();
+    }
 
     /** @param tail the stored bytes from an invalid packet on, up to the replica's end or {@link #MAX_INSPECTED_BYTES} */
     static boolean isTorn(ByteBuf tail, ChunkId chunkId) {

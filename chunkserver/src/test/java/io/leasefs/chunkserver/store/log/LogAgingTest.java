@@ -164,7 +164,7 @@ final class LogAgingTest {
         var operations = new ArrayList<Operation>();
         fixture.simulatedDisk.observeOperations(operations::add);
 
-        fixture.appendRange(createReplica(5000), 0, 3L * LogReplicaStoreTest.SEGMENT_BYTES);
+        fixture.appendRange(createReplica(5000), 0, 5L * LogReplicaStoreTest.SEGMENT_BYTES / 2);
         fixture.scheduler.runFor(MAINTENANCE_TIME);
 
         assertThat(fixture.simulatedDisk.listFileSizes())

@@ -34,6 +34,10 @@ final class LogFragmentationTest {
     private static final int FLUSH_COUNT = 40;
     private static final int FLUSH_BYTES = 4000;
     private static final int REPLICA_BYTES = FLUSH_COUNT * FLUSH_BYTES;
+
+    /** Lies within a packet of the first segment. */
+    private static final int PAYLOAD_POSITION = 120_000;
+
     private static final Duration MAINTENANCE_TIME = Duration.ofSeconds(60);
 
     private int readCount;
@@ -215,7 +219,7 @@ final class LogFragmentationTest {
     @Test
     void defragmentsOtherReplicasAroundUnreadableSector() throws IOException {
         List<StoredReplica> replicas = sealReplicas(writeInterleavedReplicas());
-        unreadablePosition = 110_000;
+        unreadablePosition = PAYLOAD_POSITION;
 
         fixture.scheduler.runFor(MAINTENANCE_TIME);
 
@@ -244,7 +248,7 @@ final class LogFragmentationTest {
     @Test
     void loadsOtherOpenReplicasAroundUnreadableSector() throws IOException {
         writeInterleavedReplicas();
-        unreadablePosition = 110_000;
+        unreadablePosition = PAYLOAD_POSITION;
 
         List<StoredReplica> replicas = fixture.restartStore();
 
