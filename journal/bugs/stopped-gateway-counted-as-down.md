@@ -9,7 +9,8 @@ status was critical. `forget-gateway` was undone in the same way.
 A vote of the members was rejected: after two refills it would hide a dead gateway.
 
 The test failed once on an overloaded machine, because a running member had not stored the stop. By reading, the gateway had no connection to that member yet, and gave its last
-heartbeat 500 ms, which a TLS handshake can exceed. It now waits 5 s, and the test first waits until every member knows the gateway.
+heartbeat 500 ms, which a TLS handshake can exceed. It now waits 5 s, and the test first waits until every member knows the gateway. That reading was at best incomplete: the test failed again, from
+[a signal during the start](signal-during-start-skipped-stop.md).
 
 **Cost.** A gateway's stop takes 5 s longer while a metadata server hangs. The lines of the optional `gateways` file have two more fields. The times come from the members' clocks, so a skew above the time between a gateway's
 last heartbeat to one member and its stop leaves the false alert.

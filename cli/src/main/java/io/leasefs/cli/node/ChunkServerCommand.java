@@ -32,6 +32,7 @@ public final class ChunkServerCommand extends StorageNodeCommand {
             ChunkServerNode.formatStorageUnlessHung(config);
         }
         ChunkServerNode node = ChunkServerNode.startOnceDiskIsUsable(config, settings, listener);
+        installShutdownHook();
         ClassPreloader.startPreloading(ChunkServerNode.class);
         AutoCloseable heartbeats = HeartbeatSender.startForChunkServer(
                 config.clusterId(),

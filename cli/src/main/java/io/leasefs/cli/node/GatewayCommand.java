@@ -27,6 +27,7 @@ public final class GatewayCommand extends NodeCommand {
         PropertiesFile file = PropertiesFile.load(configFile, GatewayConfig.KNOWN_KEYS);
         GatewayConfig config = GatewayConfig.readFrom(file);
         Optional<String> monitoringAddress = MonitoringAddress.readFrom(file);
+        installShutdownHook();
         GatewayNode node = GatewayNode.start(config);
         drainAction = node::drainUploads;
         AutoCloseable heartbeats = HeartbeatSender.startForGateway(

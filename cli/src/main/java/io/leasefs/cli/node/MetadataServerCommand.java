@@ -29,6 +29,7 @@ public final class MetadataServerCommand extends StorageNodeCommand {
             MetadataNode.formatStorage(config);
         }
         MetadataNode node = MetadataNode.start(config, listener);
+        installShutdownHook();
         node.describeEndpoints(listener.credentials(), config.address(), monitoringAddress);
         ClassPreloader.startInitializing(MetadataNode.class);
         return startMonitoring(

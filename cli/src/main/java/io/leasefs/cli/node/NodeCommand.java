@@ -8,7 +8,12 @@ import io.leasefs.protocol.credentials.NodeCredentials;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,9 +23,13 @@ public abstract class NodeCommand extends Subcommand {
     public static final String OWNER_PID_VARIABLE = "LEASEFS_OWNER_PID";
 
     private static final Logger LOG = LoggerFactory.getLogger(NodeCommand.class);
+    private static final Duration START_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration OWNER_POLL_INTERVAL = Duration.ofMillis(500);
 
+    private final CompletableFuture<AutoCloseable> startedNode = new CompletableFuture<>();
+
+    /** Must call {@link #installShutdownHook}. */
     abstract AutoCloseable startNode(Path configFile) throws IOException;
 
     /** Runs after the signal and before the node is closed, while its monitoring port still answers. */
@@ -30,11 +39,32 @@ public abstract class NodeCommand extends Subcommand {
     protected void runCommand() throws IOException, InterruptedException {
         Path configFile = getConfigFile();
         exitWithOwnerProcess();
-        AutoCloseable node = startNode(configFile);
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> closeAndExit(node), "shutdown"));
+        try {
+            startedNode.complete(startNode(configFile));
+        } finally {
+            startedNode.cancel(false);
+        }
         LOG.info(
                 "Started with {} as pid {}", configFile, ProcessHandle.current().pid());
         Thread.currentThread().join();
+    }
+
+    /**
+     * From this call on, a signal waits for {@link #startNode} to return and then stops the node regularly. Call it after
+     * the steps that can wait indefinitely, and before the node accepts an upload or sends a heartbeat.
+     */
+    final void installShutdownHook() {
+        Runtime.getRuntime().addShutdownHook(new Thread(this::stopStartedNode, "shutdown"));
+    }
+
+    private void stopStartedNode() {
+        try {
+            closeAndExit(Objects.requireNonNull(Uninterruptibles.getUninterruptibly(startedNode, START_TIMEOUT)));
+        } catch (CancellationException _) {
+            // The start failed, so the process keeps that exit code.
+        } catch (ExecutionException | TimeoutException error) {
+            LOG.warn("Exiting without a close, because the start has not ended after {}", START_TIMEOUT, error);
+        }
     }
 
     /** Starts the monitoring server of a running node, if it has an address, and returns what closes both. */

@@ -137,6 +137,21 @@ final class OutagePageTest {
                 .doesNotContain("gateway_down");
     }
 
+    /** The gateway listens before it has started its heartbeats and its monitoring server. */
+    @Test
+    void gatewayThatStopsDuringItsStartIsNotListed() throws Exception {
+        nodes.startNodes(nodes.getMetadataServers());
+        LocalNode gateway = nodes.getGateways().getFirst();
+        nodes.startNode(gateway);
+
+        gateway.stop();
+
+        assertThat(gateway.getLogFile()).content().contains("Stopping");
+        for (LocalNode server : nodes.getMetadataServers()) {
+            waitForStoredGateway(server, "stopped");
+        }
+    }
+
     private static void waitForStoredGateway(LocalNode server, String state) throws Exception {
         Path file = server.getDataDirectory().resolve("gateways");
         Conditions.waitUntil(
