@@ -325,8 +325,13 @@ public final class Namespace {
                 && !file.upload().getIsComplete()
                 && file.upload().getOwnerTokenHash().equals(ownerTokenHash)
                 && !holds.isHeld(file)) {
-            removeChild(file, timeMillis);
-            removeFile(file);
+            if (logFormatVersion < LogFormat.VERSION_7) {
+                removeChild(file, timeMillis);
+                removeFile(file);
+            } else {
+                // A lost part of the log may have appended to the file, and a removal would delete those replicas.
+                moveToTrash(file, path.toString(), DeletionCause.OVERWRITTEN, timeMillis);
+            }
         }
     }
 

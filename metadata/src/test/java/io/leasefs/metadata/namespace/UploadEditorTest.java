@@ -221,6 +221,25 @@ class UploadEditorTest {
         assertThat(driver.getState().getNamespace().getFileCount()).isOne();
     }
 
+    /** After a restore, the upload can have bytes that only a newer backup lists, and a removal would delete them. */
+    @Test
+    void replacedEmptyUploadStaysInTrashSinceVersion7() throws IOException {
+        FileLease lease = createFile(CreateFile.newBuilder().setResumable(true));
+        fenceUpload(lease);
+        finishRecovery(lease, 0);
+
+        FileLease replacement = createFile(CreateFile.newBuilder().setResumable(true));
+        driver.reloadState();
+
+        assertThat(driver.getFile(PATH).id()).isEqualTo(replacement.getFileId());
+        assertThat(listTrash()).singleElement().satisfies(entry -> {
+            assertThat(entry.contentId()).isEqualTo(lease.getFileId());
+            assertThat(entry.name()).isEqualTo(PATH);
+            assertThat(entry.cause()).isEqualTo(DeletionCause.OVERWRITTEN);
+        });
+        assertFailure(resumeUpload(lease, 0), ErrorCode.NOT_FOUND);
+    }
+
     @Test
     void latestManifestWinsWithoutTrash() throws IOException {
         var request = CreateFile.newBuilder().setPublishOnClose(true).setReplaceManifest(true);
