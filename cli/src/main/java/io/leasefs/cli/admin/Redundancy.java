@@ -6,6 +6,7 @@ import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.MetadataServerStatus;
 import io.leasefs.protocol.wire.StorageStatus;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -108,6 +109,13 @@ final class Redundancy {
             problems.add("metadata servers %s have a nearly full disk".formatted(fullMembers));
         }
         return problems;
+    }
+
+    /** Puts the members with a nearly full disk last, because a leader refuses to hand over to those. */
+    static List<String> sortSuccessors(GroupStatus group, List<String> addresses) {
+        return addresses.stream()
+                .sorted(Comparator.comparing(address -> hasFullDisk(group, address)))
+                .toList();
     }
 
     private static boolean hasFullDisk(GroupStatus group, String address) {

@@ -59,7 +59,7 @@ final class TransferLeadershipCommand extends ConnectedCommand {
             throws IOException {
         GroupStatus group = connection.fetchGroupStatus();
         List<String> problems = new ArrayList<>();
-        for (String successor : successors) {
+        for (String successor : Redundancy.sortSuccessors(group, successors)) {
             Optional<String> problem = Redundancy.findMemberProblem(leader, group, successor);
             if (problem.isEmpty()) {
                 connection.retryCommand(AdminRequest.newBuilder().setTransferLeadershipAddress(successor), deadline);

@@ -7,6 +7,7 @@ import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.StorageStatus;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,6 +53,21 @@ final class RedundancyTest {
         assertThat(Redundancy.listMemberProblems(leader.build(), new GroupStatus(responsesByAddress)))
                 .hasSize(isSafe ? 0 : 1)
                 .allMatch(problem -> problem.contains("meta-0") && problem.endsWith("have a nearly full disk"));
+    }
+
+    @Test
+    void memberWithFullDiskIsTheLastChoiceOfSuccessor() {
+        MetadataResponse.Builder fullResponse = MetadataResponse.newBuilder();
+        fullResponse
+                .getClusterStatusBuilder()
+                .getServerBuilder()
+                .addAlertsBuilder()
+                .setKind("metadata_disk_full");
+        var group = new GroupStatus(
+                Map.of("meta-0", fullResponse.build(), "meta-1", MetadataResponse.getDefaultInstance()));
+
+        assertThat(Redundancy.sortSuccessors(group, List.of("meta-0", "meta-1", "meta-2")))
+                .containsExactly("meta-1", "meta-2", "meta-0");
     }
 
     @Test
