@@ -1,14 +1,13 @@
 package io.leasefs.cli.cluster;
 
-import com.google.common.base.Splitter;
 import com.google.common.primitives.Longs;
+import io.leasefs.cli.common.ProcessStat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 
@@ -18,11 +17,6 @@ import java.util.OptionalLong;
  * clock, and it reports a zombie as alive.
  */
 record PidFile(Path path) {
-    // Indexes into the fields of /proc/PID/stat that follow the command name.
-    private static final int STATE_INDEX = 0;
-    private static final int THREAD_COUNT_INDEX = 17;
-    private static final int START_TIME_INDEX = 19;
-
     void recordProcess(long pid) throws IOException {
         Path temporaryPath = path.resolveSibling(path.getFileName() + ".tmp");
         Files.writeString(temporaryPath, describeProcess(pid).orElse(""));
@@ -46,17 +40,8 @@ record PidFile(Path path) {
 
     private static Optional<String> describeProcess(long pid) throws IOException {
         String bootId = Files.readString(Path.of("/proc/sys/kernel/random/boot_id"));
-        String stat;
-        try {
-            stat = Files.readString(Path.of("/proc/" + pid + "/stat"));
-        } catch (IOException error) {
-            return Optional.empty();
-        }
-        List<String> fields = Splitter.on(' ').splitToList(stat.substring(stat.lastIndexOf(')') + 2));
-        // A killed process holds its ports and file locks until its last thread has exited.
-        if ("ZX".contains(fields.get(STATE_INDEX)) && Integer.parseInt(fields.get(THREAD_COUNT_INDEX)) <= 1) {
-            return Optional.empty();
-        }
-        return Optional.of(pid + "\n" + fields.get(START_TIME_INDEX) + "\n" + bootId);
+        return ProcessStat.readStat(pid)
+                .filter(stat -> !stat.isZombie())
+                .map(stat -> pid + "\n" + stat.startTimeTicks() + "\n" + bootId);
     }
 }

@@ -1,5 +1,6 @@
 package io.leasefs.cli.node;
 
+import io.leasefs.cli.common.ProcessStat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -14,11 +15,14 @@ final class OwnerProcess {
         this.handle = ProcessHandle.of(pid);
     }
 
-    /** Returns whether the pid is free, or belongs to another process. */
+    /** Returns whether the pid is free, or belongs to a zombie or to another process. */
     boolean hasExited() {
         Optional<ProcessHandle> currentHandle = ProcessHandle.of(pid);
         return currentHandle.isPresent()
                 ? !currentHandle.equals(handle)
+                        || ProcessStat.readStat(pid)
+                                .filter(ProcessStat::isZombie)
+                                .isPresent()
                 : Files.notExists(Path.of("/proc", Long.toString(pid)));
     }
 }

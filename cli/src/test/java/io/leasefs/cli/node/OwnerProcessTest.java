@@ -2,7 +2,10 @@ package io.leasefs.cli.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leasefs.testkit.Conditions;
 import io.leasefs.testkit.ExhaustedProcess;
+import java.io.BufferedReader;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,6 +20,29 @@ final class OwnerProcessTest {
         process.destroyForcibly().waitFor();
 
         assertThat(owner.hasExited()).isTrue();
+    }
+
+    @Test
+    void detectsExitOfProcessThatIsNotReaped() throws Exception {
+        // After the exec, the parent never waits for its child.
+        Process parent = new ProcessBuilder("sh", "-c", "sleep 1000 & echo $!; exec cat").start();
+        try (BufferedReader output = parent.inputReader()) {
+            long pid = Long.parseLong(output.readLine());
+            parent.getOutputStream().write('\n');
+            parent.getOutputStream().flush();
+            assertThat(output.readLine()).as("the echo of cat").isEmpty();
+            var owner = new OwnerProcess(pid);
+            assertThat(owner.hasExited()).isFalse();
+
+            ProcessHandle.of(pid).orElseThrow().destroyForcibly();
+            Conditions.waitUntil(
+                    "the process is a zombie",
+                    () -> Files.readString(Path.of("/proc/" + pid + "/stat")).contains(") Z "));
+
+            assertThat(owner.hasExited()).isTrue();
+        } finally {
+            parent.destroyForcibly();
+        }
     }
 
     @Test
