@@ -28,4 +28,5 @@ used to close short.
 **Limit.** The backup proves only the flushes that its leader has heard of. It lacks those after it, which a restore does not promise to keep if their three replicas are gone. It also lacks a
 last flush whose head died before its next heartbeat, or since which every metadata server has restarted; a recovery without a restore has the same limit.
 
-**Tests.** `RestoreTest.waitsWithAlertIfEveryMemberHasLostTheDiskOfARestoredChunk` fails without the recorded flush points. `waitsIfEveryHolderOfAMovedChunkIsDestroyed` covers the moved chunk.
+**Tests.** `RestoreTest.waitsWithAlertIfEveryMemberHasLostTheDiskOfARestoredChunk` and `waitsWithAlertIfOnlyTheNewHoldersOfAMovedChunkAreDestroyed` fail without the
+recorded flush points. In `waitsIfEveryHolderOfAMovedChunkIsDestroyed` the destroyed servers are also all members of a reserve, so the first fix suffices there.

@@ -22,3 +22,6 @@ an intact replica corrupt, as it does during a read, and repair replaces it.
 **Tests.** In `RestoreTest`, `mergesSealedReplicasWithUnreadablePacketsAtTheEnd`, `mergesSealedReplicasWithUnreadableIndexes`, `recoversSealedReplicasWhoseIndexesAloneAreDamaged`,
 `waitsIfTheIndexAndTheLastPacketOfEverySealedReplicaAreUnreadable`, `acceptedLossWaitsForRepeatedScansOfASealedReplicaWithoutIndex` and
 `acceptedLossWaitsForSealedReplicasThatCannotBeOpened` failed before.
+
+The check of extents after a restore now also finds a damaged index, so those tests pass without the query's mark.
+`mergesSealedReplicasWhoseIndexesBecomeUnreadableAfterTheExtentCheck` fails without it.

@@ -276,6 +276,67 @@ class RecoveryDurabilityTest extends ScenarioFixture {
         assertThat(client.readFile(PATH)).isEqualTo(overlap.recording().getWrittenBytes());
     }
 
+    /**
+     * The disk fails 20 ms after the flush, before a heartbeat reports the commit. If it is the head's, nothing proves the
+     * commit, so the recovery waits for a copy of the second chunk, whose reads are held, until the operator accepts two holders.
+     */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sealedCopyDoesNotSupersedeOverlappingReplicaOnDiskThatFailsBeforeAHeartbeat(boolean isRolledBack)
+            throws IOException {
+        startCluster(createOptions().withServerCounts(3, 3).withLayout(2, 3));
+        Recording recording = startRecording(500_000);
+        List<SimulatedChunkServer> pipeline = recording.getPipeline();
+        Map<SimulatedDisk, SimulatedDisk.Snapshot> snapshots = pipeline.stream()
+                .flatMap(member -> member.getDisks().stream())
+                .collect(Collectors.toMap(disk -> disk, SimulatedDisk::takeSnapshot));
+        network.holdMessages(matchEdit(EditRequest::hasSealChunks));
+        network.dropMessages(ACKNOWLEDGEMENT.and(matchDestination(recording.getClient())));
+        List<Envelope> sentAppends = recordSends(APPEND);
+        List<Envelope> deliveredAppends = recordDeliveries(APPEND);
+        // The flush reaches all members of the first chunk, and the head and the middle of the second.
+        MessageRule tailAppend = network.holdMessages(APPEND.and(_ -> deliveredAppends.size() >= 5));
+        var _ = recording.startFlush(1000);
+        waitForMatch(tailAppend);
+        var survivor = (SimulatedChunkServer) cluster.getNode(sentAppends.get(5).destination());
+        SimulatedDisk disk = findDisk(survivor, getPattern(recording, 0));
+        cluster.runFor(Duration.ofMillis(20));
+        recording.getClient().crashProcess();
+        disk.setFailed(true);
+        survivor.restartProcess();
+        runForSeconds(5);
+        network.holdMessages(Envelope.matchMessage(ReadRequest.class, request -> request.getOffset() >= 500_000));
+        CompletableFuture<Long> recovery = startRecovery();
+        runForSeconds(8);
+        if (survivor.equals(pipeline.getFirst())) {
+            assertThat(recovery).isNotDone();
+            assertThat(listAlertKinds()).contains("recovery_waits_for_copy");
+            runAdminCommand(AdminRequest.newBuilder().setAcceptDataLossPath(PATH));
+        }
+        assertThat(cluster.waitForResult(recovery)).isEqualTo(501_000);
+        runForSeconds(5);
+
+        assertThat(recording.getFile().extents().getEndOffset(0)).isEqualTo(500_000);
+        List<SimulatedChunkServer> lostMembers =
+                pipeline.stream().filter(member -> !member.equals(survivor)).toList();
+        if (isRolledBack) {
+            // No server then reports a replica that overlaps the second chunk.
+            lostMembers.forEach(SimulatedNode::crashProcess);
+            lostMembers.stream()
+                    .flatMap(member -> member.getDisks().stream())
+                    .forEach(lostDisk -> lostDisk.restoreSnapshot(snapshots.get(lostDisk)));
+            lostMembers.forEach(SimulatedNode::startProcess);
+        } else {
+            lostMembers.forEach(RecoveryDurabilityTest::wipeAndRestart);
+        }
+        network.removeRules();
+        runForSeconds(20);
+        disk.setFailed(false);
+        runForSeconds(20);
+
+        assertThat(client.readFile(PATH)).isEqualTo(recording.getWrittenBytes());
+    }
+
     @Test
     void sealedCopyDoesNotSupersedeReplicaWhoseDiskReturnsDuringTheCopy() throws IOException {
         OfflineOverlap overlap = recoverWithOverlapOnOfflineDisk();

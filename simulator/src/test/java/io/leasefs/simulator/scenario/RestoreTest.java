@@ -51,6 +51,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -512,6 +513,33 @@ class RestoreTest {
         assertThat(cluster.isFileClosed(PATH)).isFalse();
     }
 
+    /** The holders are new servers, so every member of every open chunk answers, and only the flush point shows the loss. */
+    @Test
+    void waitsWithAlertIfOnlyTheNewHoldersOfAMovedChunkAreDestroyed() throws IOException {
+        startCluster(1, OPTIONS.withServerCounts(1, 3));
+        writer = writerClient.createFile(PATH);
+        flushBytes(1000);
+        ByteString backup = requestBackup();
+        closeAndBackUp();
+        List<SimulatedChunkServer> holders = Stream.of("rack-4", "rack-5", "rack-6")
+                .map(cluster::addChunkServer)
+                .toList();
+        holders.forEach(SimulatedNode::startProcess);
+        runForSeconds(5);
+        client = cluster.createClient();
+        replaceHolders(new ChunkId(cluster.getFile(PATH).id(), 0));
+        cluster.getMetadataServers().forEach(SimulatedNode::crashProcess);
+        replaceDisks(holders);
+
+        cluster.restoreBackup(backup);
+        runForSeconds(60);
+
+        assertThat(cluster.isFileClosed(PATH)).isFalse();
+        client = cluster.createClient();
+        assertThat(getStatus().getAlertsList())
+                .anyMatch(alert -> alert.getCause().contains("hold 0 bytes, but 1000 bytes were flushed"));
+    }
+
     @Test
     void waitsWithAlertIfEveryMemberHasLostTheDiskOfARestoredChunk() throws IOException {
         startCluster(1, OPTIONS.withServerCounts(1, 3).withLayout(2, 3));
@@ -676,6 +704,30 @@ class RestoreTest {
         assertRestoreKeepsAllBytes(backup);
     }
 
+    /** The check of extents after a restore also finds a damaged index. Here it has ended, so only the query can. */
+    @Test
+    void mergesSealedReplicasWhoseIndexesBecomeUnreadableAfterTheExtentCheck() throws IOException {
+        ByteString backup = closeLongChunkAfterBackup();
+        byte[] trailer = createTrailer();
+        commandRewriter = ReportCommand.Builder::clearFences;
+        cluster.restoreBackup(backup);
+        runForSeconds(30);
+        assertThat(cluster.isFileClosed(PATH)).isFalse();
+        cluster.getChunkServers()
+                .subList(0, 2)
+                .forEach(server -> damageStoredBytes(server, trailer, SimulatedDisk::makeSectorUnreadable));
+        damagePackets(
+                (serverIndex, packetIndex) ->
+                        serverIndex == 0 ? packetIndex == 0 : packetIndex == 150 || packetIndex == 280,
+                this::makeUnreadable);
+
+        commandRewriter = _ -> {};
+        runForSeconds(120);
+
+        assertThat(cluster.isFileClosed(PATH)).isTrue();
+        assertThat(readRecoveredFile()).isEqualTo(writtenBytes);
+    }
+
     @Test
     void recoversSealedReplicasWhoseIndexesAloneAreDamaged() throws IOException {
         ByteString backup = closeLongChunkAfterBackup();
@@ -789,15 +841,19 @@ class RestoreTest {
 
     /** Finds the footer of each replica by the chunk id, version and extent in its trailer. */
     private void damageIndexes(List<SimulatedChunkServer> servers, DiskFault fault) throws IOException {
+        byte[] trailer = createTrailer();
+        servers.forEach(server -> damageStoredBytes(server, trailer, fault));
+    }
+
+    private byte[] createTrailer() throws IOException {
         FileInode file = cluster.getFile(PATH);
-        byte[] trailer = ByteBuffer.allocate(36)
+        return ByteBuffer.allocate(36)
                 .putLong(file.id())
                 .putInt(0)
                 .putLong(file.extents().getVersion(0))
                 .putLong(0)
                 .putLong(writtenBytes.length)
                 .array();
-        servers.forEach(server -> damageStoredBytes(server, trailer, fault));
     }
 
     private void makeUnreadable(SimulatedChunkServer server, int offset) {
