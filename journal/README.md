@@ -97,6 +97,7 @@ describes the code of its time, and some of the commits that it names are not in
 ## Verification
 
 - [test-layout](test-layout.md): which module holds a test
+- [test-strictness](test-strictness.md): checks that were lost after release 0.2.0, and restored
 - [simulator](simulator.md): the deterministic simulator
 - [planted-mistakes](planted-mistakes.md): deliberate defects that the simulator must catch
 - [failure-scenarios](failure-scenarios.md): the public bugs of similar systems as scripted tests, and decommissioning

@@ -82,10 +82,10 @@ Worst waits of `roll-over-inline:3150` on Q, one run per row:
   stall of 50 ms. **That was reverted:** closes that all start before the stall is noticed went unbounded, which
   `MassCloseTest` caught. In one pair on the busy L, the permanent bound gave 1,374, 1,690, 297 and 563 ms for a killed and a
   paused leader and chunk server, and `ad71a32` gave 1,682, 1,282, 523 and 2,107.
-- **The window now grows.** Growing whenever closes finish quickly was rejected on paper: they do so right after a failover
-  too, so the window would pass 96 within two round trips. It doubles per round trip only once closes have finished for 1 s
-  without a gap of 300 ms, and a gap resets it. `bench namespace --clients 4 --concurrency 8192 --duration 4s`, alternated
-  on one cluster on the busy L, gave 29,900 and 32,900 files per second, against 8,200 and 12,100. The first second is
+- **A growing window, since removed** ([below](#one-client-per-feed)). Growing whenever closes finish quickly was rejected on paper: they do so right after a failover
+  too, so the window would pass 96 within two round trips. It doubled per round trip only once closes had finished for 1 s
+  without a gap of 300 ms, and a gap reset it. `bench namespace --clients 4 --concurrency 8192 --duration 4s`, alternated
+  on one cluster on the busy L, gave 29,900 and 32,900 files per second, against 8,200 and 12,100. The first second was
   still capped. `roll-over-inline:3150` gave 852 and 912 ms for a killed and a paused leader (948 and 969 on a busier machine),
   both with a trace in the client, against 845 and 778 before.
 - Thread priorities need a JVM option that warns unless it runs as root.

@@ -37,7 +37,7 @@ class BlockingClientTest {
 
     @BeforeAll
     static void startCluster() throws Exception {
-        cluster = new EmbeddedCluster(false);
+        cluster = new EmbeddedCluster(false, 3);
         config = ClientConfig.load(cluster.writeClientConfigFile());
     }
 

@@ -12,6 +12,7 @@ import ch.qos.logback.core.OutputStreamAppender;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.AfterParameterizedClassInvocation;
 import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
@@ -27,7 +28,13 @@ import org.slf4j.LoggerFactory;
 public abstract class EmbeddedGatewayTestCase {
     protected static EmbeddedGateways gateway;
 
-    private static final ByteArrayOutputStream LOG_BYTES = captureGatewayLog();
+    /** The embedded servers log to these. Netty cannot be attributed, so only the tests of a gateway process check it. */
+    private static final List<String> SERVER_LOGGERS =
+            List.of("io.leasefs.metadata", "io.leasefs.chunkserver", "com.alipay", "io.grpc", "io.netty");
+
+    private static final ByteArrayOutputStream LOG_BYTES =
+            captureLog(name -> SERVER_LOGGERS.stream().noneMatch(name::startsWith));
+    private static final ByteArrayOutputStream FULL_LOG_BYTES = captureLog(_ -> true);
 
     @Parameter
     boolean hasTls;
@@ -35,13 +42,15 @@ public abstract class EmbeddedGatewayTestCase {
     @BeforeParameterizedClassInvocation
     static void startCluster(boolean hasTls) throws Exception {
         LOG_BYTES.reset();
+        FULL_LOG_BYTES.reset();
         gateway = new EmbeddedGateways(hasTls);
     }
 
     @AfterParameterizedClassInvocation(injectArguments = false)
     static void checkLogAndStopCluster() throws IOException {
         try (EmbeddedGateways fixture = gateway) {
-            assertThat(readLog()).doesNotContain(fixture.token, "\tat ");
+            assertThat(readLog()).doesNotContain("\tat ");
+            assertThat(FULL_LOG_BYTES.toString(UTF_8)).doesNotContain(fixture.token);
         }
     }
 
@@ -49,23 +58,29 @@ public abstract class EmbeddedGatewayTestCase {
         return LOG_BYTES.toString(UTF_8);
     }
 
-    /** Returns a buffer that receives the log lines of the packages that a gateway process runs. */
-    private static ByteArrayOutputStream captureGatewayLog() {
+    /** Returns a buffer that receives the log lines of the loggers whose name matches {@code loggerFilter}. */
+    private static ByteArrayOutputStream captureLog(Predicate<String> loggerFilter) {
         var context = (LoggerContext) LoggerFactory.getILoggerFactory();
         var encoder = new PatternLayoutEncoder();
         encoder.setContext(context);
         encoder.setPattern("%msg%n");
         encoder.start();
         var bytes = new ByteArrayOutputStream();
-        var appender = new OutputStreamAppender<ILoggingEvent>();
+        var appender = new OutputStreamAppender<ILoggingEvent>() {
+            @Override
+            protected void append(ILoggingEvent event) {
+                if (loggerFilter.test(event.getLoggerName())) {
+                    super.append(event);
+                }
+            }
+        };
         appender.setContext(context);
         appender.setEncoder(encoder);
         appender.setOutputStream(bytes);
         appender.start();
         context.getLogger(Logger.ROOT_LOGGER_NAME).setLevel(Level.WARN);
         context.getLogger("io.leasefs").setLevel(Level.INFO);
-        List.of("io.leasefs.gateway", "io.leasefs.http", "io.leasefs.client", "org.eclipse.jetty")
-                .forEach(name -> context.getLogger(name).addAppender(appender));
+        context.getLogger(Logger.ROOT_LOGGER_NAME).addAppender(appender);
         return bytes;
     }
 }

@@ -14,7 +14,11 @@ public final class EmbeddedGateways extends GatewayClient implements AutoCloseab
     private GatewayNode node;
 
     public EmbeddedGateways(boolean hasTls) throws Exception {
-        var newCluster = new EmbeddedCluster(hasTls);
+        this(hasTls, 1);
+    }
+
+    public EmbeddedGateways(boolean hasTls, int metadataServerCount) throws Exception {
+        var newCluster = new EmbeddedCluster(hasTls, metadataServerCount);
         super(
                 LeaseFsClient.connect(ClientConfig.load(newCluster.writeClientConfigFile())),
                 newCluster.reserveAddress(),

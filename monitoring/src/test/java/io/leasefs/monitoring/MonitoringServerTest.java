@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leasefs.chunkserver.ChunkServerNode;
 import io.leasefs.gateway.EmbeddedGateways;
+import io.leasefs.metadata.MetadataNode;
 import io.leasefs.protocol.security.NodeRole;
 import io.leasefs.protocol.security.Permission;
 import io.leasefs.testkit.Conditions;
@@ -37,12 +38,12 @@ final class MonitoringServerTest {
 
     @BeforeAll
     static void startCluster() throws Exception {
-        gateway = new EmbeddedGateways(true);
-        startMonitoring(
-                NodeRole.METADATA_SERVER,
-                new MetadataMonitor(
-                        gateway.cluster.getMetadataServer(),
-                        gateway.cluster.loadCredentials(NodeRole.METADATA_SERVER)));
+        gateway = new EmbeddedGateways(true, 3);
+        for (MetadataNode node : gateway.cluster.getMetadataServers()) {
+            startMonitoring(
+                    NodeRole.METADATA_SERVER,
+                    new MetadataMonitor(node, gateway.cluster.loadCredentials(NodeRole.METADATA_SERVER)));
+        }
         for (ChunkServerNode node : gateway.cluster.getChunkServers()) {
             startMonitoring(NodeRole.CHUNK_SERVER, new ChunkServerMonitor(node));
         }

@@ -27,6 +27,7 @@ import java.nio.file.SecureDirectoryStream;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -37,6 +38,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ordinary programs on a mount of an embedded cluster with TLS. Files over 10 MiB bypass the page cache. */
 class MountTest {
+    private static final List<Throwable> ERRORS = new CopyOnWriteArrayList<>();
+
     private static EmbeddedCluster cluster;
     private static LeaseFsClient client;
     private static FuseSession session;
@@ -47,11 +50,11 @@ class MountTest {
 
     @BeforeAll
     static void mountCluster() throws Exception {
-        cluster = new EmbeddedCluster(true);
+        cluster = new EmbeddedCluster(true, 3);
         client = LeaseFsClient.connect(ClientConfig.load(cluster.writeClientConfigFile()));
         mount = Files.createDirectory(cluster.getDirectory().resolve("mount"));
         session = FuseSession.mountDirectory(
-                mount, new ClusterFileSystem(client, FilePath.ROOT, 10 << 20, false), false, System.err::println);
+                mount, new ClusterFileSystem(client, FilePath.ROOT, 10 << 20, false), false, ERRORS::add);
     }
 
     @AfterAll
@@ -61,6 +64,7 @@ class MountTest {
             runProgram("fusermount3", "-u", "-z", mount.toString());
             session.waitUntilUnmounted();
         }
+        assertThat(ERRORS).as("errors that the mount command would print").isEmpty();
     }
 
     @Test

@@ -27,7 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * One metadata server and three chunk servers in the test's JVM, on real sockets and files, with 4 MiB chunks and 10 s
+ * Metadata servers and three chunk servers in the test's JVM, on real sockets and files, with 4 MiB chunks and 10 s
  * leases. A test that kills or pauses a node needs a cluster of processes instead.
  */
 public final class EmbeddedCluster implements AutoCloseable {
@@ -43,20 +43,25 @@ public final class EmbeddedCluster implements AutoCloseable {
 
     private final Path directory = Files.createTempDirectory("leasefs-");
     private final List<PortRange> reservedPorts = new ArrayList<>();
-    private final String metadataAddress = reserveAddress();
+    private final List<String> metadataAddresses = new ArrayList<>();
+    private final List<MetadataNode> metadataServers = new ArrayList<>();
     private final List<ChunkServerNode> chunkServers = new ArrayList<>();
     private final boolean hasTls;
-    private final MetadataNode metadataServer;
 
-    /** Starts the servers. Clients retry until the metadata server leads and the chunk servers have registered. */
     public EmbeddedCluster(boolean hasTls) throws Exception {
+        this(hasTls, 1);
+    }
+
+    /** Starts the servers. Clients retry until a metadata server leads and the chunk servers have registered. */
+    public EmbeddedCluster(boolean hasTls, int metadataServerCount) throws Exception {
         this.hasTls = hasTls;
         writeCredentials();
-        var config = new MetadataNodeConfig(
-                CLUSTER_ID, metadataAddress, List.of(metadataAddress), directory.resolve("metadata"), SETTINGS);
-        MetadataNode.formatStorage(config);
-        metadataServer = MetadataNode.start(
-                config, new ListenerConfig(metadataAddress, loadCredentials(NodeRole.METADATA_SERVER)));
+        for (int index = 0; index < metadataServerCount; index++) {
+            metadataAddresses.add(reserveAddress());
+        }
+        for (int index = 0; index < metadataServerCount; index++) {
+            metadataServers.add(startMetadataServer(index));
+        }
         for (int number = 1; number <= Protocols.REPLICA_COUNT; number++) {
             chunkServers.add(startChunkServer("chunk-" + number));
         }
@@ -70,8 +75,8 @@ public final class EmbeddedCluster implements AutoCloseable {
         return directory.resolve(NodeCredentials.AUTHORITY_FILE_NAME);
     }
 
-    public MetadataNode getMetadataServer() {
-        return metadataServer;
+    public List<MetadataNode> getMetadataServers() {
+        return metadataServers;
     }
 
     public List<ChunkServerNode> getChunkServers() {
@@ -110,7 +115,9 @@ public final class EmbeddedCluster implements AutoCloseable {
     @Override
     public void close() throws IOException {
         chunkServers.forEach(ChunkServerNode::close);
-        metadataServer.close();
+        for (MetadataNode server : metadataServers) {
+            server.close();
+        }
         reservedPorts.forEach(PortRange::close);
         MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
     }
@@ -118,7 +125,20 @@ public final class EmbeddedCluster implements AutoCloseable {
     private Path writeConfigFile(String settings) throws IOException {
         return Files.writeString(
                 Files.createTempFile(directory, "", ".properties"),
-                "cluster.id=%s\nmetadata.addresses=%s\n%s".formatted(CLUSTER_ID, metadataAddress, settings));
+                "cluster.id=%s\nmetadata.addresses=%s\n%s"
+                        .formatted(CLUSTER_ID, String.join(",", metadataAddresses), settings));
+    }
+
+    private MetadataNode startMetadataServer(int index) throws IOException {
+        String address = metadataAddresses.get(index);
+        var config = new MetadataNodeConfig(
+                CLUSTER_ID,
+                address,
+                List.copyOf(metadataAddresses),
+                directory.resolve("metadata-" + (index + 1)),
+                SETTINGS);
+        MetadataNode.formatStorage(config);
+        return MetadataNode.start(config, new ListenerConfig(address, loadCredentials(NodeRole.METADATA_SERVER)));
     }
 
     private ChunkServerNode startChunkServer(String name) throws IOException {
@@ -128,7 +148,7 @@ public final class EmbeddedCluster implements AutoCloseable {
                 name,
                 address,
                 name,
-                List.of(metadataAddress),
+                List.copyOf(metadataAddresses),
                 List.of(directory.resolve(name)),
                 StoreType.DEFAULT);
         ChunkServerNode.formatStorage(config);

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
+import io.leasefs.testkit.Programs;
 import java.io.IOException;
 import java.util.List;
 
@@ -16,7 +17,7 @@ public record CommandResult(int exitCode, ByteString stdout, String stderr) {
     @CanIgnoreReturnValue
     public CommandResult assertSuccess() {
         assertThat(exitCode).as("exit code; stderr: %s", stderr).isZero();
-        assertThat(stderr).doesNotContain("WARNING", "SLF4J", "Exception");
+        Programs.assertNoWarning(stderr);
         return this;
     }
 

@@ -70,6 +70,7 @@ class MountCommandTest {
                 cluster.nodes().waitForLeader(),
                 cluster.findReplicaServers(directory + "/tree/a b/c/large", 20_000_000)
                         .getFirst());
+        CommandResult result;
         try (InputStream input = Files.newInputStream(treeMount.resolve("tree/a b/c/large"))) {
             assertThat(input.readNBytes(1000)).isEqualTo(new SeededContent(2).generateBytes(0, 1000));
             LocalCluster.killNodes(killedNodes);
@@ -77,9 +78,10 @@ class MountCommandTest {
             assertThat(input.readAllBytes()).isEqualTo(new SeededContent(2).generateBytes(1000, lengths.get(2) - 1000));
         } finally {
             command.sendSignal("TERM");
-            command.waitForExit();
+            result = command.waitForExit();
             cluster.nodes().startNodes(killedNodes);
         }
+        result.assertSuccess();
         try (Stream<Path> copies = Files.walk(localDirectory).filter(Files::isRegularFile)) {
             assertThat(copies.map(MountCommandTest::readFile))
                     .containsExactlyInAnyOrderElementsOf(IntStream.range(0, names.size())

@@ -25,6 +25,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
@@ -115,6 +116,45 @@ class GatewayProcessTest extends GatewayTestCase {
                 .commands()
                 .runCommand("trash", "restore", "--all", "/partial.ts")
                 .assertFailure("only incomplete uploads");
+    }
+
+    /** The process has the launcher's heap limit. */
+    @Test
+    void recordsAndCountsConcurrentUploads() throws Exception {
+        int uploadCount = 500;
+        var uploads = new ArrayList<RawConnection>();
+        for (int index = 0; index < uploadCount; index++) {
+            uploads.add(gateway.startUpload("/concurrent/" + index));
+            uploads.getLast().writeChunk(new SeededContent(index).generateBytes(0, 3000));
+        }
+        for (int index = 0; index < uploadCount; index++) {
+            gateway.waitForLength("/concurrent/" + index, 3000);
+            if (index == 0) {
+                assertThat(gateway.readMetric("active_requests")).isPositive();
+            }
+            uploads.get(index).writeChunk(new byte[0]);
+        }
+        for (int index = 0; index < uploadCount; index++) {
+            try (RawConnection upload = uploads.get(index)) {
+                assertThat(upload.readStatus()).isEqualTo(201);
+            }
+            assertThat(gateway.cluster.verifyFile("/concurrent/" + index, new SeededContent(index)))
+                    .isEqualTo(3000);
+        }
+        waitUntil("all uploads have ended", () -> gateway.readMetric("active_requests") == 0);
+    }
+
+    @Test
+    void countsUploadThatIsRefusedAtTheRequestLimit() throws Exception {
+        try (var _ = gateway.overrideSettings("max.requests=2\nidle.timeout=10m\n");
+                RawConnection _ = gateway.startUpload("/limited/0");
+                RawConnection _ = gateway.startUpload("/limited/1")) {
+            waitUntil("both uploads are counted", () -> gateway.readMetric("active_requests") == 2);
+
+            assertThat(gateway.putFile("/refused", new byte[1]).statusCode()).isEqualTo(503);
+
+            waitUntil("the refusal is counted", () -> gateway.readMetric("failed_uploads_total") == 1);
+        }
     }
 
     @Test

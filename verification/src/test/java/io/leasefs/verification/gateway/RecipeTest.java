@@ -1,5 +1,6 @@
 package io.leasefs.verification.gateway;
 
+import static io.leasefs.gateway.GatewayClient.getHeader;
 import static io.leasefs.testkit.Conditions.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,14 +18,19 @@ import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs docs/recipes.md against two gateways with TLS. A file with H.264 and G.711 replaces the camera. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class RecipeTest {
+    private static final String OLD_MANIFEST = "/old.m3u8";
     private static final String DIRECTORY = "/cameras/door";
     private static final int FRAME_RATE = 25;
     private static final int CLIP_SECONDS = 12;
@@ -44,6 +50,8 @@ class RecipeTest {
     @BeforeAll
     static void startCluster(@TempDir Path clipDirectory) throws Exception {
         gateway = new GatewayFixture(true);
+        assertThat(gateway.putFile(OLD_MANIFEST, "#EXTM3U\n".getBytes(UTF_8)).statusCode())
+                .isEqualTo(201);
         clip = clipDirectory.resolve("camera.nut");
         Ffmpeg.runCommand(Ffmpeg.SOURCE + " -t " + CLIP_SECONDS
                         + " -c:v libx264 -preset ultrafast -g 25 -tag:v avc1 -c:a pcm_mulaw -ar 8000 " + clip)
@@ -194,6 +202,24 @@ class RecipeTest {
         long length = listRecordings().getLast().length();
         waitUntil("the recording grows", () -> listRecordings().getLast().length() > length);
         return gateway.readMetric("received_bytes_total") > receivedBytes;
+    }
+
+    /** A manifest gets a date one minute after its upload. The other tests of the class take that long. */
+    @Order(Integer.MAX_VALUE)
+    @ParameterizedTest
+    @ValueSource(strings = {"", "?follow", "?indexed"})
+    void dateOfOldManifestValidatesIt(String query) throws Exception {
+        waitUntil(
+                "the manifest has a date",
+                () -> gateway.getPath(OLD_MANIFEST)
+                        .headers()
+                        .firstValue("Last-Modified")
+                        .isPresent());
+        String date = getHeader(gateway.getPath(OLD_MANIFEST + query), "Last-Modified");
+
+        var request = gateway.createRequest(OLD_MANIFEST + query).header("If-Modified-Since", date);
+
+        assertThat(gateway.sendRequest(request).statusCode()).isEqualTo(304);
     }
 
     private void trustAnotherAuthority() throws Exception {
