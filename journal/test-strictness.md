@@ -11,7 +11,7 @@ embedded cluster, and from the second version of the hedge. No restored test fou
 | `MountTest`, `Programs` | the mount's errors, and the programs' timeout and stderr | restored; the mount may report no error at all |
 | `MountTest`, `BlockingClientTest`, `MonitoringServerTest` | two of three metadata servers | `EmbeddedCluster` runs three for them |
 | `EmbeddedGatewayTestCase` | all loggers but four | No logger may print the token. Only the servers' loggers and Netty's, which the servers share, may print a stack trace. |
-| `GatewayProcessTest` | 500 uploads under the launcher's heap limit, a positive `active_requests`, and the count of an upload refused at the limit | restored on the process |
+| `GatewayProcessTest` | 500 uploads under the launcher's heap limit, a positive `active_requests`, and the count of an upload refused at the limit | restored on the process, to which the test of 500 uploads moved back |
 | `ManifestDateTest` | a manifest's 304, which now needs an age of 60 s | `RecipeTest.dateOfOldManifestValidatesIt` runs last in a class that takes that long anyway |
 | `PipelineHealthTest` | rules that had moved to `PacketSender` | `HedgeTest`, on the simulator |
 | `CloseWindowTest` | sustained closes | `MassCloseTest` has its load, and a test that finished closes release queued ones |

@@ -437,27 +437,6 @@ class GatewayHttpTest extends EmbeddedGatewayTestCase {
     }
 
     @Test
-    void recordsConcurrentUploads() throws Exception {
-        int uploadCount = 500;
-        var uploads = new ArrayList<RawConnection>();
-        for (int index = 0; index < uploadCount; index++) {
-            uploads.add(gateway.startUpload("/concurrent/" + index));
-            uploads.getLast().writeChunk(new SeededContent(index).generateBytes(0, 3000));
-        }
-        for (int index = 0; index < uploadCount; index++) {
-            gateway.waitForLength("/concurrent/" + index, 3000);
-            uploads.get(index).writeChunk(new byte[0]);
-        }
-        for (int index = 0; index < uploadCount; index++) {
-            try (RawConnection upload = uploads.get(index)) {
-                assertThat(upload.readStatus()).isEqualTo(201);
-            }
-            assertThat(gateway.readFile("/concurrent/" + index))
-                    .isEqualTo(new SeededContent(index).generateBytes(0, 3000));
-        }
-    }
-
-    @Test
     void timesOutStalledPeersButNotFollowers() throws Exception {
         try (var _ = gateway.overrideSettings("idle.timeout=2s\n");
                 OutputStream output = gateway.client.createFile("/quiet");

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Bytes;
 import java.io.BufferedReader;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.Socket;
@@ -46,7 +47,11 @@ public final class RawConnection implements AutoCloseable {
     }
 
     public int readStatus() throws IOException {
-        return Integer.parseInt(reader.readLine().split(" ", 3)[1]);
+        String statusLine = reader.readLine();
+        if (statusLine == null) {
+            throw new EOFException("the connection has ended without a response");
+        }
+        return Integer.parseInt(statusLine.split(" ", 3)[1]);
     }
 
     public List<String> readHeaders() {

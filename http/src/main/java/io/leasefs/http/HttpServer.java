@@ -6,12 +6,17 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.leasefs.protocol.error.LeaseFsException;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.http.UriCompliance;
 import org.eclipse.jetty.io.Connection;
+import org.eclipse.jetty.io.ManagedSelector;
+import org.eclipse.jetty.io.SocketChannelEndPoint;
 import org.eclipse.jetty.server.AbstractConnectionFactory;
 import org.eclipse.jetty.server.ConnectionFactory;
 import org.eclipse.jetty.server.Handler;
@@ -63,6 +68,7 @@ public final class HttpServer implements AutoCloseable {
     private final String name;
     private final RequestHandler handler;
     private final ServerConnector connector;
+    private final PauseDetector pauses;
     private final IdleConnections idleConnections;
     private final int maxRequestCount;
     private final Semaphore requestPermits;
@@ -78,7 +84,9 @@ public final class HttpServer implements AutoCloseable {
         this.maxRequestCount = limits.maxRequestCount();
         this.requestPermits = new Semaphore(maxRequestCount);
         int maxIdleConnectionCount = Math.max(maxRequestCount, MIN_IDLE_CONNECTION_LIMIT);
-        this.idleConnections = new IdleConnections(server.getScheduler(), limits.idleTimeout(), maxIdleConnectionCount);
+        this.pauses = new PauseDetector(System::nanoTime, limits.idleTimeout());
+        this.idleConnections =
+                new IdleConnections(server.getScheduler(), pauses, limits.idleTimeout(), maxIdleConnectionCount);
         this.connector = createHttpConnector(tlsContext);
         connector.setHost(address.getHost());
         connector.setPort(address.getPort());
@@ -126,6 +134,7 @@ public final class HttpServer implements AutoCloseable {
                                     Throwables.getRootCause(error).getMessage()),
                     error);
         }
+        httpServer.pauses.runTicks(httpServer.server.getScheduler());
         return httpServer;
     }
 
@@ -189,7 +198,23 @@ public final class HttpServer implements AutoCloseable {
     }
 
     private ServerConnector createConnector(ConnectionFactory... factories) {
-        var newConnector = new ServerConnector(server, /* acceptors= */ 1, /* selectors= */ -1, factories);
+        var newConnector = new ServerConnector(server, /* acceptors= */ 1, /* selectors= */ -1, factories) {
+            @Override
+            protected SocketChannelEndPoint newEndPoint(
+                    SocketChannel channel, ManagedSelector selector, SelectionKey key) {
+                var endPoint = new SocketChannelEndPoint(channel, selector, key, getScheduler()) {
+                    // Jetty starts the timeout again after this call.
+                    @Override
+                    protected void onIdleExpired(TimeoutException timeout) {
+                        if (!pauses.isInGracePeriod()) {
+                            super.onIdleExpired(timeout);
+                        }
+                    }
+                };
+                endPoint.setIdleTimeout(getIdleTimeout());
+                return endPoint;
+            }
+        };
         newConnector.getSelectorManager().addEventListener(arrivalOrder);
         newConnector.getSelectorManager().addEventListener(idleConnections);
         newConnector.getSelectorManager().addEventListener(connectionDrain);

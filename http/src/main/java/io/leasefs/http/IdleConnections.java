@@ -24,11 +24,13 @@ final class IdleConnections implements Connection.Listener, SelectorManager.Acce
     private final Map<Connection, Entry> entriesByConnection = new HashMap<>();
     private final TreeMap<Long, Connection> connectionsBySequenceNumber = new TreeMap<>();
     private final Scheduler scheduler;
+    private final PauseDetector pauses;
     private final Duration timeout;
     private final int maxCount;
     private long lastSequenceNumber;
 
-    IdleConnections(Scheduler scheduler, Duration timeout, int maxCount) {
+    IdleConnections(Scheduler scheduler, PauseDetector pauses, Duration timeout, int maxCount) {
+        this.pauses = pauses;
         this.scheduler = scheduler;
         this.timeout = timeout;
         this.maxCount = maxCount;
@@ -79,8 +81,7 @@ final class IdleConnections implements Connection.Listener, SelectorManager.Acce
             }
             removeConnection(connection);
             long sequenceNumber = acceptNumber == null ? ++lastSequenceNumber : acceptNumber;
-            entriesByConnection.put(
-                    connection, new Entry(sequenceNumber, scheduler.schedule(endPoint::close, timeout)));
+            startTimeout(connection, sequenceNumber);
             connectionsBySequenceNumber.put(sequenceNumber, connection);
             if (entriesByConnection.size() <= maxCount) {
                 return;
@@ -89,5 +90,24 @@ final class IdleConnections implements Connection.Listener, SelectorManager.Acce
             removeConnection(oldest);
         }
         oldest.getEndPoint().close();
+    }
+
+    private synchronized void startTimeout(Connection connection, long sequenceNumber) {
+        Scheduler.Task closeTask = scheduler.schedule(() -> handleTimeout(connection, sequenceNumber), timeout);
+        entriesByConnection.put(connection, new Entry(sequenceNumber, closeTask));
+    }
+
+    private void handleTimeout(Connection connection, long sequenceNumber) {
+        synchronized (this) {
+            // A request may have started since the task was due.
+            if (!connectionsBySequenceNumber.containsKey(sequenceNumber)) {
+                return;
+            }
+            if (pauses.isInGracePeriod()) {
+                startTimeout(connection, sequenceNumber);
+                return;
+            }
+        }
+        connection.getEndPoint().close();
     }
 }

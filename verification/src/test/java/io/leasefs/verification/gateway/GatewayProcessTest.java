@@ -18,6 +18,7 @@ import io.leasefs.verification.recording.Ffmpeg;
 import io.tus.java.client.TusClient;
 import io.tus.java.client.TusUpload;
 import io.tus.java.client.TusUploader;
+import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.http.HttpRequest;
@@ -101,6 +102,26 @@ class GatewayProcessTest extends GatewayTestCase {
         assertThat(gateway.readFile("/paused.m3u8"))
                 .asString(StandardCharsets.UTF_8)
                 .isEqualTo("v2");
+    }
+
+    @Test
+    void ownPauseTimesOutNoConnection() throws Exception {
+        Duration pause = Duration.ofSeconds(6);
+        try (var _ = gateway.overrideSettings("idle.timeout=5s\n")) {
+            // An attempt that a busy machine delays by nearly the timeout proves nothing, and is repeated.
+            waitUntil("an attempt takes less than 4 s beside the pause", () -> {
+                long startNanos = System.nanoTime();
+                try {
+                    uploadAcrossPause("/resumed-" + startNanos, pause);
+                    return true;
+                } catch (IOException | AssertionError error) {
+                    if (System.nanoTime() - startNanos < pause.plusSeconds(4).toNanos()) {
+                        throw error;
+                    }
+                    return false;
+                }
+            });
+        }
     }
 
     @Test
@@ -281,6 +302,30 @@ class GatewayProcessTest extends GatewayTestCase {
         assertThat(getOffset(last)).isEqualTo(clip.length);
         assertThat(gateway.cluster.client().getStatus(path).isOpen()).isFalse();
         assertThat(gateway.readFile(path)).isEqualTo(clip);
+    }
+
+    /** At the pause, one connection has sent no complete header, and one is inside a body. */
+    private void uploadAcrossPause(String directory, Duration pause) throws Exception {
+        long pid = first.findPid().orElseThrow();
+        try (RawConnection idle = gateway.openConnection();
+                RawConnection upload = gateway.startUpload(directory + "/started")) {
+            idle.writeText("P");
+            upload.writeChunk(new byte[] {1});
+            gateway.waitForLength(directory + "/started", 1);
+            ProcessSignals.sendSignal(pid, "STOP");
+            Thread.sleep(pause);
+            ProcessSignals.sendSignal(pid, "CONT");
+            // Only lets an expired timeout take effect.
+            Thread.sleep(200);
+            idle.writeText("UT /files" + directory + "/new HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer "
+                    + gateway.token + "\r\nContent-Length: 1\r\n\r\nx");
+            upload.writeChunk(new byte[] {2});
+            upload.writeChunk(new byte[0]);
+
+            assertThat(idle.readStatus()).isEqualTo(201);
+            assertThat(upload.readStatus()).isEqualTo(201);
+        }
+        assertThat(gateway.readFile(directory + "/started")).containsExactly(1, 2);
     }
 
     private static TusClient createStockClient() {
