@@ -56,7 +56,7 @@ class ConditionalRequestTest extends EmbeddedGatewayTestCase {
             assertThat(gateway.sendRequest(request).statusCode()).isEqualTo(403);
         }
 
-        Path auditDirectory = gateway.cluster.getDirectory().resolve("metadata/audit");
+        Path auditDirectory = gateway.cluster.getDirectory().resolve("metadata-1/audit");
         waitUntil("the audit log exists", () -> Files.exists(auditDirectory));
         waitUntil("both refusals are written", () -> {
             try (Stream<Path> files = Files.list(auditDirectory)) {
