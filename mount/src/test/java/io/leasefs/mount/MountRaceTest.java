@@ -318,8 +318,10 @@ class MountRaceTest {
                 long nodeId = fileSystem
                         .lookUpName(FuseOperations.ROOT_NODE_ID, "stream.m3u8")
                         .nodeId();
-                isReplacing.set(true);
+                // The client bypasses the proxy once an answer is 150 ms late, so the open must not depend on the hook.
+                uploadManifest("later");
                 assertThatThrownBy(() -> fileSystem.openFile(nodeId, null)).isInstanceOf(ErrnoException.class);
+                isReplacing.set(true);
 
                 var lookup = new FutureTask<>(() -> fileSystem.lookUpName(FuseOperations.ROOT_NODE_ID, "stream.m3u8"));
                 Thread.ofPlatform().start(lookup);
