@@ -183,16 +183,19 @@ class ManifestDateTest extends EmbeddedGatewayTestCase {
                 .isEqualTo(412);
     }
 
+    /** The gateway counts the age of the leader's answer as clock lag, so it may refuse a request that ends after the date. */
     @ParameterizedTest
     @ValueSource(strings = {S3_API, "", "?follow", "?indexed"})
     void dateAfterLastChangePermitsRange(String readForm) throws Exception {
-        replaceFileByRename(OLD_TIME_MILLIS - 5000);
-        String date = DateGenerator.formatDate(System.currentTimeMillis() + 1000);
-        // A sibling changes the time of the directory, but not the content of the path.
-        gateway.putFile(path + ".sibling", new byte[1]);
+        Conditions.waitUntil("an attempt is conclusive", () -> {
+            replaceFileByRename(OLD_TIME_MILLIS - 5000);
+            Instant date = Instant.now().truncatedTo(ChronoUnit.SECONDS).plusSeconds(1);
+            // A sibling changes the time of the directory, but not the content of the path.
+            gateway.putFile(path + ".sibling", new byte[1]);
 
-        assertThat(getStatusCode(createRangeRead(readForm).header("If-Unmodified-Since", date)))
-                .isEqualTo(206);
+            return checkStatusBefore(
+                    date, createRangeRead(readForm).header("If-Unmodified-Since", DateGenerator.formatDate(date)), 206);
+        });
     }
 
     @Test
@@ -253,19 +256,32 @@ class ManifestDateTest extends EmbeddedGatewayTestCase {
                 .isEqualTo(412);
     }
 
+    /** The rename is in the second of the date. After 2 s, that is the final date of the renamed file, and validates it. */
     @Test
     void renameOfDirectoryCountsAsModification() throws Exception {
-        String directory = path + ".d";
-        gateway.putFile(directory + ".new/file", "VERSION 2".getBytes(UTF_8));
-        Instant date = Instant.now().truncatedTo(ChronoUnit.SECONDS).plusSeconds(1);
-        Conditions.waitUntil("the date to pass", () -> Instant.now().isAfter(date));
-        gateway.client.renamePath(directory + ".new", directory, false);
-        path = directory + "/file";
+        Conditions.waitUntil("an attempt is conclusive", () -> {
+            String directory = "/bucket/%d.d".formatted(++pathCount);
+            gateway.putFile(directory + ".new/file", "VERSION 2".getBytes(UTF_8));
+            Instant date = Instant.now().truncatedTo(ChronoUnit.SECONDS).plusSeconds(1);
+            Conditions.waitUntil("the date to pass", () -> Instant.now().isAfter(date));
+            gateway.client.renamePath(directory + ".new", directory, false);
+            path = directory + "/file";
 
-        assertThat(getStatusCode(createRead("").header("If-Modified-Since", DateGenerator.formatDate(date))))
-                .isEqualTo(200);
-        assertThat(getStatusCode(createRead("").header("If-Unmodified-Since", DateGenerator.formatDate(date))))
-                .isEqualTo(412);
+            String dateText = DateGenerator.formatDate(date);
+            Instant deadline = date.plusSeconds(2);
+            return checkStatusBefore(deadline, createRead("").header("If-Modified-Since", dateText), 200)
+                    && checkStatusBefore(deadline, createRead("").header("If-Unmodified-Since", dateText), 412);
+        });
+    }
+
+    /** Asserts {@code expectedStatus}, but returns false for another status at or after {@code deadline}, when that is valid too. */
+    private static boolean checkStatusBefore(Instant deadline, HttpRequest.Builder request, int expectedStatus)
+            throws Exception {
+        int status = getStatusCode(request);
+        if (Instant.now().isBefore(deadline)) {
+            assertThat(status).isEqualTo(expectedStatus);
+        }
+        return status == expectedStatus;
     }
 
     private void assertModifiedSince(String date) throws Exception {
