@@ -9,18 +9,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leasefs.chunkserver.ChunkServerNode;
+import io.leasefs.client.AsyncClient;
 import io.leasefs.client.ClientConfig;
 import io.leasefs.client.CreateOptions;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.LeaseFsOutputStream;
+import io.leasefs.client.write.AsyncWriter;
 import io.leasefs.mount.fuse.ErrnoException;
 import io.leasefs.mount.fuse.FuseOperations;
 import io.leasefs.mount.fuse.FuseSession;
 import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.transport.EventLoopPool;
+import io.leasefs.protocol.transport.SocketNetwork;
 import io.leasefs.protocol.wire.CreateFile;
+import io.leasefs.testkit.Conditions;
 import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.SeededContent;
 import io.leasefs.testkit.embedded.EmbeddedCluster;
+import io.netty.buffer.PooledByteBufAllocator;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.Arena;
@@ -189,32 +196,53 @@ class MountRaceTest {
 
     @Test
     void lookupConfirmsNameAfterResolvingOpenFile() throws Exception {
-        LeaseFsOutputStream output = client.createFile("/live");
-        output.write(7);
-        output.flush();
-        cluster.getChunkServers().forEach(ChunkServerNode::close);
-        var fileSystem = new ClusterFileSystem(client, FilePath.ROOT, Long.MAX_VALUE, false);
-        try {
-            while (true) {
-                var lookup = new FutureTask<>(() -> fileSystem.lookUpName(FuseOperations.ROOT_NODE_ID, "live"));
-                Thread thread = Thread.ofPlatform().start(lookup);
-                while (!isResolvingLength(thread) && !lookup.isDone()) {
-                    Thread.sleep(1);
-                }
-                client.renamePath("/live", "/renamed", false);
-                client.createDirectory("/live", false);
-                if (isResolvingLength(thread)) {
-                    assertThat(lookup.get().isDirectory()).isTrue();
-                    return;
-                }
-                // The lookup's timeout of 1 s expired before the edits completed, so either result is valid.
-                thread.join();
-                client.deletePath("/live", false);
-                client.renamePath("/renamed", "/live", false);
+        ClientConfig config = ClientConfig.load(cluster.writeClientConfigFile());
+        var writerReleased = new CompletableFuture<Boolean>();
+        try (var loops = new EventLoopPool("writer", 2);
+                SocketNetwork network = config.createNetwork()) {
+            EventLoop writerLoop = loops.getLoops().getLast();
+            var writerClient = new AsyncClient(
+                    loops.getLoops().getFirst(), List.of(writerLoop), network, PooledByteBufAllocator.DEFAULT, config);
+            try {
+                AsyncWriter writer = writerClient.createFile("/live").get();
+                writer.write(ByteBuffer.allocate(1)).get();
+                writer.flush().get();
+                // A running writer would seal its chunk when the servers close, and no lookup would wait for the
+                // length.
+                var writerBlocked = new CompletableFuture<Boolean>();
+                writerLoop.execute(() -> {
+                    writerBlocked.complete(true);
+                    writerReleased.join();
+                });
+                writerBlocked.get();
+                cluster.getChunkServers().forEach(ChunkServerNode::close);
+                var fileSystem = new ClusterFileSystem(client, FilePath.ROOT, Long.MAX_VALUE, false);
+
+                Conditions.waitUntil("the edits complete during a lookup", () -> tryRenameDuringLookup(fileSystem));
+            } finally {
+                writerReleased.complete(true);
+                writerClient.close().join();
             }
-        } finally {
-            output.abort();
         }
+    }
+
+    private boolean tryRenameDuringLookup(ClusterFileSystem fileSystem) throws Exception {
+        var lookup = new FutureTask<>(() -> fileSystem.lookUpName(FuseOperations.ROOT_NODE_ID, "live"));
+        Thread thread = Thread.ofPlatform().start(lookup);
+        while (!isResolvingLength(thread) && !lookup.isDone()) {
+            Thread.sleep(1);
+        }
+        client.renamePath("/live", "/renamed", false);
+        client.createDirectory("/live", false);
+        if (isResolvingLength(thread)) {
+            assertThat(lookup.get().isDirectory()).isTrue();
+            return true;
+        }
+        // The lookup's timeout of 1 s expired before the edits completed, so either result is valid.
+        thread.join();
+        client.deletePath("/live", false);
+        client.renamePath("/renamed", "/live", false);
+        return false;
     }
 
     /** 16 reads exceed the kernel's default limit of background requests, and 200 exceed the idle threads. */
