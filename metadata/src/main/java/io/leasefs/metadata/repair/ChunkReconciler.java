@@ -84,6 +84,7 @@ final class ChunkReconciler {
             }
         } else {
             removeUnmatchedReplicas(chunkId, file, replicas.trackedReplicas());
+            unknown.fenceOtherPipelines(chunkId, file, replicas.trackedReplicas());
         }
         unknown.updateChunk(chunkId, unknownReplicas);
     }

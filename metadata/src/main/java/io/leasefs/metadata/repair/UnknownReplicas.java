@@ -2,6 +2,7 @@ package io.leasefs.metadata.repair;
 
 import static io.leasefs.metadata.namespace.IdAllocator.getEpochGeneration;
 import static io.leasefs.metadata.namespace.IdAllocator.getIdGeneration;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
@@ -12,6 +13,7 @@ import io.leasefs.metadata.report.TrackedReplica;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.SkipChunks;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.wire.AddChunk;
 import io.leasefs.protocol.wire.ReplicaState;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.HashSet;
@@ -60,6 +62,22 @@ final class UnknownReplicas {
     void fenceIfWritten(ChunkId chunkId, TrackedReplica replica) {
         if (replica.hasData()) {
             fenceReplica(chunkId, replica);
+        }
+    }
+
+    /**
+     * Ends the streams of a lost log's writers under the id of an open chunk. A member of the logged pipeline has no such stream,
+     * and a fence could displace its logged replica.
+     */
+    void fenceOtherPipelines(ChunkId chunkId, FileInode file, List<TrackedReplica> replicas) {
+        AddChunk chunk = requireNonNull(file.findOpenChunk(chunkId.chunkIndex()));
+        for (TrackedReplica replica : replicas) {
+            if (isOfEarlierGeneration(replica)
+                    && replica.report().getPipelineId() != chunk.getPipelineId()
+                    && !chunk.getMemberStorageIdsList()
+                            .contains(replica.stream().getStorageId())) {
+                fenceReplica(chunkId, replica);
+            }
         }
     }
 

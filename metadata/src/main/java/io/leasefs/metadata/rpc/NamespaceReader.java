@@ -1,5 +1,7 @@
 package io.leasefs.metadata.rpc;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leasefs.metadata.log.EditBatcher;
 import io.leasefs.metadata.namespace.DirectoryInode;
 import io.leasefs.metadata.namespace.FileInode;
@@ -152,14 +154,21 @@ final class NamespaceReader {
         return openChunk.build();
     }
 
-    /** A restore skips the generations of earlier restores, whose writers may have reused a chunk's index. */
+    /**
+     * Returns a version of the lease that wrote the open chunks, because a lost log may have given their ids to another lease.
+     * A log before version 5 has only that lease's generation. A restore skips the generations of earlier restores.
+     */
     private long getOpenChunkVersion(FileInode file) {
         if (!file.isRecovering()) {
             return file.epoch();
         }
-        return file.isRestored()
-                ? ((state.getIdAllocator().getPreviousGeneration() + 1L) << ChunkVersions.GENERATION_SHIFT) - 1
-                : file.epoch() - 1;
+        if (!file.isRestored()) {
+            return file.epoch() - 1;
+        }
+        long interruptedEpoch = requireNonNull(file.lease()).interruptedEpoch();
+        return interruptedEpoch != 0
+                ? interruptedEpoch
+                : ((state.getIdAllocator().getPreviousGeneration() + 1L) << ChunkVersions.GENERATION_SHIFT) - 1;
     }
 
     private InodeStatus describeFileAtPath(FileInode file) {
