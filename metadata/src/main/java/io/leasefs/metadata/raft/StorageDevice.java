@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -29,8 +30,26 @@ public interface StorageDevice {
     }
 
     default long getUsableBytes(Path directory) throws IOException {
-        // Unlike a FileStore, a File needs no free descriptor. It reports an error as 0.
-        long usableBytes = directory.toFile().getUsableSpace();
-        return usableBytes > 0 ? usableBytes : Files.getFileStore(directory).getUsableSpace();
+        return measureUsableBytes(directory.toFile());
+    }
+
+    /** A File reports an error as 0 bytes. A FileStore throws instead, but its lookup needs a free descriptor and a mount point, which a chroot can lack. */
+    static long measureUsableBytes(File directory) throws IOException {
+        long usableBytes = directory.getUsableSpace();
+        if (usableBytes > 0) {
+            return usableBytes;
+        }
+        // A capacity shows that statvfs works now, although the first call may have failed.
+        return directory.getTotalSpace() > 0
+                ? directory.getUsableSpace()
+                : Files.getFileStore(directory.toPath()).getUsableSpace();
+    }
+
+    /** Like {@link #measureUsableBytes}, it looks up the mount point only after an error. */
+    static long measureCapacityBytes(File directory) throws IOException {
+        long capacityBytes = directory.getTotalSpace();
+        return capacityBytes > 0
+                ? capacityBytes
+                : Files.getFileStore(directory.toPath()).getTotalSpace();
     }
 }

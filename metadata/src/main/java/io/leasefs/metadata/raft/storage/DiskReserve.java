@@ -37,7 +37,8 @@ public final class DiskReserve implements StorageDevice {
         directory = context.dataDirectory();
         file = directory.resolve(FILE_NAME);
         reserveBytes = Math.min(
-                context.limits().reserveBytes(), Files.getFileStore(directory).getTotalSpace() / CAPACITY_DIVISOR);
+                context.limits().reserveBytes(),
+                StorageDevice.measureCapacityBytes(directory.toFile()) / CAPACITY_DIVISOR);
         releaseIfNeeded(getUsableBytes(directory));
     }
 
