@@ -19,3 +19,5 @@ This clip was cut at each recovery point, without LeaseFS, and each part was com
 | 41 | none of the 10 |
 
 **Not fixed here.** [The overlap](intra-refresh-at-roll-over.md) could span two refresh periods at such a point. Skipping the point would leave no entry point with `keyint=32`.
+
+**Test.** `OverlappingFilesTest#playsEveryFrameOfIntraRefreshAtFrameNumberZero` is an expected failure, beside its control.
