@@ -5,11 +5,16 @@ import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.wire.CreateReplica;
+import io.leasefs.protocol.wire.PipelineRequest;
+import io.leasefs.protocol.wire.ServerEndpoint;
 import io.leasefs.testkit.servers.SimulatedChunkServer;
 import io.leasefs.testkit.servers.SimulatedLogGroup;
 import io.leasefs.testkit.servers.SimulatedLogMember;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -31,9 +36,19 @@ final class FaultBudget {
     private final Set<SimulatedChunkServer> damagedServers = new HashSet<>();
     private final Set<SimulatedChunkServer> serversWithOutage = new HashSet<>();
 
+    /** The storage ids that any server had when it was damaged, whether or not it is still charged. */
+    private final Set<Long> damagedStorageIds = new HashSet<>();
+
+    private final Map<Long, CreateReplica> creationsByPipelineId = new HashMap<>();
+
     FaultBudget(SimulatedCluster cluster) {
         this.cluster = cluster;
         logGroup = cluster.getLogGroup();
+        cluster.getNetwork().observeSends(envelope -> {
+            if (envelope.message() instanceof PipelineRequest request && request.hasCreate()) {
+                creationsByPipelineId.putIfAbsent(request.getCreate().getPipelineId(), request.getCreate());
+            }
+        });
     }
 
     /** Returns whether {@code server} may be damaged now, and if so counts it as damaged. */
@@ -42,7 +57,8 @@ final class FaultBudget {
             chargedServers.clear();
             chargedStorageIds.clear();
         }
-        boolean isAllowed = chargedServers.size() + (chargedServers.contains(server) ? 0 : 1) < Protocols.REPLICA_COUNT;
+        boolean isAllowed = chargedServers.size() + (chargedServers.contains(server) ? 0 : 1) < Protocols.REPLICA_COUNT
+                && !holdsLastReplica(server);
         if (isAllowed) {
             chargeServer(server);
         }
@@ -62,6 +78,31 @@ final class FaultBudget {
         chargedServers.add(server);
         chargedStorageIds.add(server.getStorageId());
         damagedServers.add(server);
+        damagedStorageIds.add(server.getStorageId());
+    }
+
+    /**
+     * Returns whether {@code server} is the only undamaged member of a chunk that is open or may still be logged. The
+     * other members can have ceased to be charged before the log had that chunk, although no repair replaced their replicas.
+     */
+    private boolean holdsLastReplica(SimulatedChunkServer server) {
+        return creationsByPipelineId.values().stream()
+                .filter(creation -> creation.getMembersList().stream()
+                        .map(ServerEndpoint::getStorageId)
+                        .filter(storageId -> !damagedStorageIds.contains(storageId))
+                        .toList()
+                        .equals(List.of(server.getStorageId())))
+                .anyMatch(this::isOpenOrPending);
+    }
+
+    private boolean isOpenOrPending(CreateReplica creation) {
+        FileInode file = cluster.getCommittedState().getNamespace().findFile(creation.getFileId());
+        if (file == null) {
+            return false;
+        }
+        return creation.getChunkIndex() < file.chunkCount()
+                ? file.getOpenChunks().stream().anyMatch(chunk -> chunk.getPipelineId() == creation.getPipelineId())
+                : file.isOpen() && file.epoch() == creation.getVersion();
     }
 
     /** Only a new storage id proves that a server has no latent damage. */
