@@ -20,7 +20,18 @@ the replicas of the files that were already gone.
 
 **Cost.** Expiry is late while half of the servers are silent after a failover. Such a leader could delete no replica anyway.
 
-**Limit.** Sessions still end after one confirmation, which discards an unpublished upload, because lease recovery must go on while most servers are down. And once the
-leader has declared the absent servers dead, after `partition.hold.timeout`, it takes its log for current.
+**Limit.** Once the leader has declared the absent servers dead, after `partition.hold.timeout`, it takes its log for current.
 
-**Test.** `TrashTest.newLeaderPurgesNothingWhileMostChunkServersAreAwaited`. `newLeaderDiscardsNoUploadWhileMostChunkServersAreAwaited` is the expected failure of the limit.
+**Test.** `TrashTest.newLeaderPurgesNothingWhileMostChunkServersAreAwaited`.
+
+## An unpublished file
+
+**Found by** reading, and reproduced in the simulator. Sessions still ended after one confirmation, because lease recovery must go on while most servers are down.
+That deleted an upload which a lost edit had published.
+
+**Fix.** A session whose end would delete a file waits like retention does. Other sessions end as before, also one whose upload goes to the trash.
+
+**Cost.** While half of the servers are silent after a failover, the other files of such a session stay open too, for up to `partition.hold.timeout` and one more lease timeout.
+`recoverLease`, a takeover and `declare-dead` end that wait. Revoking only those other leases would need a new kind of edit.
+
+**Tests.** `TrashTest.newLeaderDiscardsNoUploadWhileMostChunkServersAreAwaited` and `newLeaderEndsSessionWithoutUploadWhileMostChunkServersAreAwaited`.

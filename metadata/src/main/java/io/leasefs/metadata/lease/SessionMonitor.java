@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -97,20 +98,25 @@ public final class SessionMonitor {
         }
     }
 
-    public void expireSessions() {
+    /** Ends each session whose deadline has passed and whose id satisfies {@code mayExpire}. The others get another period. */
+    public void expireSessions(LongPredicate mayExpire) {
         if (clock.getNanos() >= expiryStartNanos) {
-            deadlinesByTimeout.values().forEach(this::expireSessions);
+            deadlinesByTimeout.forEach(
+                    (sessionTimeoutNanos, deadlines) -> expireSessions(sessionTimeoutNanos, deadlines, mayExpire));
         }
     }
 
-    private void expireSessions(Long2LongLinkedOpenHashMap deadlinesBySessionId) {
+    private void expireSessions(
+            long sessionTimeoutNanos, Long2LongLinkedOpenHashMap deadlinesBySessionId, LongPredicate mayExpire) {
         int expiredCount = 0;
         while (expiredCount < MAX_EXPIRIES_PER_TICK
                 && !deadlinesBySessionId.isEmpty()
                 && deadlinesBySessionId.get(deadlinesBySessionId.firstLongKey()) <= clock.getNanos()) {
             long sessionId = deadlinesBySessionId.firstLongKey();
             deadlinesBySessionId.removeFirstLong();
-            if (sessions.hasSession(sessionId)) {
+            if (!mayExpire.test(sessionId)) {
+                deadlinesBySessionId.putAndMoveToLast(sessionId, clock.getNanos() + sessionTimeoutNanos);
+            } else if (sessions.hasSession(sessionId)) {
                 expiredCount++;
                 editBatcher.proposeEdit(
                         Edit.newBuilder().setEndSessionId(sessionId).build(),

@@ -250,9 +250,7 @@ public final class FileEditor {
             return;
         }
         CreateFile publication = lease.publication();
-        if (publication != null
-                && file.upload() == null
-                && !(publication.getKeepIncomplete() && file.chunkCount() > 0)) {
+        if (file.isRemovedOnRevocation()) {
             namespace.removeFile(file);
             return;
         }

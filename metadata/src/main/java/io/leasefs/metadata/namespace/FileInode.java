@@ -2,6 +2,7 @@ package io.leasefs.metadata.namespace;
 
 import io.leasefs.metadata.wire.UploadRecord;
 import io.leasefs.protocol.wire.AddChunk;
+import io.leasefs.protocol.wire.CreateFile;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +73,12 @@ public record FileInode(
     /** Returns whether a raise of the generation started this file's recovery. Otherwise the previous epoch is a lease grant of the same generation. */
     public boolean isRestored() {
         return isRecovering() && IdAllocator.getEpochGeneration(epoch - 1) < IdAllocator.getEpochGeneration(epoch);
+    }
+
+    /** Returns whether this is an unpublished file that a revocation of its lease removes, rather than moves to the trash. */
+    public boolean isRemovedOnRevocation() {
+        CreateFile publication = lease == null ? null : lease.publication();
+        return publication != null && upload == null && !(publication.getKeepIncomplete() && chunkCount > 0);
     }
 
     /** Returns the open chunks in index order. */

@@ -1,5 +1,7 @@
 package io.leasefs.metadata.rpc;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.lease.EpochSteps;
 import io.leasefs.metadata.lease.LeaseClock;
@@ -23,6 +25,7 @@ import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.LeaseId;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -169,7 +172,7 @@ public final class Leader implements LeaderContext {
             sessionMonitor.renewAllSessions();
         } else {
             if (storage.getLeader().isLogConfirmed()) {
-                sessionMonitor.expireSessions();
+                sessionMonitor.expireSessions(this::mayExpireSession);
             }
             if (storage.getLeader().mayExpireFiles()) {
                 lifecycle.runPeriodicWork();
@@ -177,6 +180,14 @@ public final class Leader implements LeaderContext {
             reclaimInodes();
         }
         storage.getLeader().runPeriodicWork();
+    }
+
+    /** A session's end removes its unpublished files, which lost edits may have published. So it waits like any expiry of a file. */
+    private boolean mayExpireSession(long sessionId) {
+        return storage.getLeader().mayExpireFiles()
+                || Arrays.stream(state.getOpenFiles().listFileIds(sessionId))
+                        .mapToObj(fileId -> requireNonNull(state.getNamespace().findFile(fileId)))
+                        .noneMatch(FileInode::isRemovedOnRevocation);
     }
 
     /** Keeps one reclaim edit in flight while deleted trees remain, so that other edits interleave with the steps. */

@@ -17,7 +17,6 @@ import io.leasefs.protocol.wire.Maintenance;
 import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.TrashEntryStatus;
 import io.leasefs.testkit.Envelope;
-import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.MessageRewriter;
 import io.leasefs.testkit.MessageRule;
 import io.leasefs.testkit.SimulatedNode;
@@ -142,8 +141,6 @@ final class TrashTest extends LifecycleFixture {
     }
 
     @Test
-    @ExpectedFailure(
-            "sessions end after one confirmation, because lease recovery must go on while most chunk servers are down")
     void newLeaderDiscardsNoUploadWhileMostChunkServersAreAwaited() throws IOException {
         SimulatedClient uploader = cluster.createClient();
         cluster.waitForResult(
@@ -158,6 +155,25 @@ final class TrashTest extends LifecycleFixture {
 
         assertThat(cluster.getCommittedState().getOpenFiles().getOpenFileCount())
                 .isOne();
+        cluster.getChunkServers().forEach(SimulatedNode::startProcess);
+        cluster.runFor(Duration.ofMinutes(1));
+        assertThat(cluster.getCommittedState().getOpenFiles().getOpenFileCount())
+                .isZero();
+    }
+
+    @Test
+    void newLeaderEndsSessionWithoutUploadWhileMostChunkServersAreAwaited() throws IOException {
+        SimulatedClient writerClient = cluster.createClient();
+        writerClient.createFile("/a");
+        writerClient.crashProcess();
+        cluster.getServers().forEach(SimulatedNode::crashProcess);
+
+        cluster.getMetadataServers().forEach(SimulatedNode::startProcess);
+        cluster.getChunkServers().getFirst().startProcess();
+        cluster.runFor(
+                ClusterOptions.DEFAULT.metadataSettings().partitionHoldTimeout().minusSeconds(10));
+
+        assertThat(cluster.isFileClosed("/a")).isTrue();
     }
 
     @Test
