@@ -11,7 +11,19 @@ then repeated `maintenance start` with a delay of 6 s, so its retries have one t
 
 **Cost.** One field in the request, which older servers ignore. The audit log lists the duplicate too, with the first answer.
 
-**Open.** A duplicate still acts if its connection survives until its server leads in a later term. A fix would have the client learn the term in a first round trip, and the leader refuse a command
-of another term. That was not attempted. By reading, `set-members` and `transfer-leadership` do not reach that table, so a duplicate of theirs can act in the same term.
+**Tests.** `DelayedCommandTest`, and `DistantMemberTest.retriesOfACommandHaveItsId`.
 
-**Tests.** `DelayedCommandTest`, in which `delayedRemovalKeepsNewServerAfterLeaderChanges` is an expected failure. `DistantMemberTest.retriesOfACommandHaveItsId`.
+## A later term, and the commands of the group
+
+**Found by** reading. A duplicate still acted if its connection survived until its server led in a later term, which has an empty table. `set-members` and
+`transfer-leadership` did not reach the table at all.
+
+**Fix.** Each attempt names the leader's term, which the Java client learns from the answer to its ping or from the announcement of an election, and the `leasefs`
+command from the status. A leader of another term refuses it with `NOT_LEADER`. A caller that still waits then repeats it with the new term. The two commands use the table.
+
+**Cost.** One field in the request and one in the answer to a ping, which older releases ignore, so the check needs both sides upgraded. An idle client whose leader was elected again needs two more
+round trips for its next command.
+
+**Limit.** If a leader runs a command and fails before it answers, the next one runs the retry too. Both happen before the call returns.
+
+**Tests.** `DelayedCommandTest.delayedRemovalKeepsNewServerAfterLeaderChanges`, `delayedGroupCommandsDoNotReachTheLog` and `commandHasTermOfAnnouncedElection`.

@@ -145,7 +145,7 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
         leader = new Leader(term, loop, editLog, settings, state, getStorage());
         leader.start();
         reportAcceptor.resumeAccepting();
-        refusedConnections.forEach(ClientConnection::announceElection);
+        refusedConnections.forEach(connection -> connection.announceElection(term));
         refusedConnections.clear();
     }
 
@@ -280,7 +280,7 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
             editLog.readBackupPart(request.getAdmin().getReadBackup(), callback);
         } else if (request.getAdmin().hasReadAudit() && (serviceRefusal == null || !hasCreatedToken(request))) {
             readAudit(request.getAdmin().getReadAudit(), callback);
-        } else if (leader == null) {
+        } else if (leader == null || (request.getCommandTerm() != 0 && request.getCommandTerm() != leader.getTerm())) {
             callback.accept(Responses.NOT_LEADER);
         } else if (request.hasAdmin() && serviceRefusal != null && hasCreatedToken(request)) {
             callback.accept(Responses.wrapFailure(
@@ -291,9 +291,17 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
                     BACKUP_DELAY.toNanos(),
                     () -> startBackup(request.getAdmin().getReadBackup(), deadlineNanos, callback));
         } else if (request.getAdmin().hasTransferLeadershipAddress()) {
-            editLog.transferLeadership(request.getAdmin().getTransferLeadershipAddress(), callback);
+            leader.runCommandOnce(
+                    request.getCommandId(),
+                    callback,
+                    resultHandler -> editLog.transferLeadership(
+                            request.getAdmin().getTransferLeadershipAddress(), resultHandler));
         } else if (request.getAdmin().hasSetMembers()) {
-            editLog.setMembers(request.getAdmin().getSetMembers().getAddressesList(), callback);
+            leader.runCommandOnce(
+                    request.getCommandId(),
+                    callback,
+                    resultHandler -> editLog.setMembers(
+                            request.getAdmin().getSetMembers().getAddressesList(), resultHandler));
         } else if (request.getAdmin().hasAcceptMetadataLoss()) {
             leader.handleRequest(connection, request, response -> {
                 if (response.hasFailure()) {

@@ -10,6 +10,7 @@ import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.MetadataServerStatus;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -69,9 +70,12 @@ final class AdminConnection implements AutoCloseable {
 
     /** Needs no permission, so that the leader itself refuses a command, and records that in its audit log. */
     String waitForLeaderAddress() throws IOException {
+        return waitForLeaderServer().getAddress();
+    }
+
+    private MetadataServerStatus waitForLeaderServer() throws IOException {
         return MetadataProbe.waitForLeader(timeout -> fetchGroupStatus(timeout, true), MetadataProbe.ELECTION_TIMEOUT)
-                .getServer()
-                .getAddress();
+                .getServer();
     }
 
     /**
@@ -104,13 +108,14 @@ final class AdminConnection implements AutoCloseable {
 
     /** Sends an idempotent {@code command} to the leader, and repeats it after a transient failure. */
     void retryCommand(AdminRequest.Builder command, Deadline deadline) throws IOException {
-        MetadataRequest request = MetadataRequest.newBuilder()
-                .setAdmin(command)
-                .setCommandId(new SecureRandom().nextLong() | 1)
-                .build();
+        MetadataRequest.Builder request =
+                MetadataRequest.newBuilder().setAdmin(command).setCommandId(new SecureRandom().nextLong() | 1);
         while (true) {
             try {
-                sendRequest(waitForLeaderAddress(), request);
+                MetadataServerStatus leader = waitForLeaderServer();
+                sendRequest(
+                        leader.getAddress(),
+                        request.setCommandTerm(leader.getTerm()).build());
                 return;
             } catch (LeaseFsException error) {
                 if (!TRANSIENT_ERRORS.contains(error.getFailure().getCode())) {

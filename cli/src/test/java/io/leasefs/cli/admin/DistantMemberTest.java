@@ -155,6 +155,7 @@ final class DistantMemberTest {
                 .getServerBuilder()
                 .setAddress(address)
                 .addMemberAddresses(address)
+                .setTerm(7)
                 .setIsLeader(true);
         MetadataResponse failure = MetadataResponse.newBuilder()
                 .setFailure(Failure.newBuilder().setCode(ErrorCode.UNAVAILABLE))
@@ -171,6 +172,7 @@ final class DistantMemberTest {
 
         List<Long> ids = listCommandIds();
         assertThat(ids).hasSizeGreaterThan(1).containsOnly(ids.getFirst()).doesNotContain(0L);
+        assertThat(requests).filteredOn(MetadataRequest::hasAdmin).allMatch(request -> request.getCommandTerm() == 7);
     }
 
     private List<Long> listCommandIds() {

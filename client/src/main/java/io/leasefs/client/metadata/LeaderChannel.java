@@ -64,6 +64,9 @@ final class LeaderChannel implements MetadataPeer.Listener {
     private long lastCallId;
     private long leaderFoundNanos;
 
+    /** The term in which {@code leader} last answered a ping, or 0 if its release does not name the term. */
+    private long leaderTerm;
+
     /** Both times are readings of the loop's clock, because {@code clock} does not advance while there are no calls. */
     private long standbyStartNanos;
 
@@ -157,7 +160,10 @@ final class LeaderChannel implements MetadataPeer.Listener {
     public void onPingResponse(MetadataPeer peer, MetadataResponse response) {
         if (response.hasFailure()) {
             handleNotLeader(peer, response.getLeaderAddress());
-        } else if (!peer.equals(leader)) {
+            return;
+        }
+        leaderTerm = response.getLeaderTerm();
+        if (!peer.equals(leader)) {
             if (leader != null) {
                 leader.disconnect();
             }
@@ -283,6 +289,9 @@ final class LeaderChannel implements MetadataPeer.Listener {
         call.callId = ++lastCallId;
         call.attemptCount++;
         call.attemptPreparer.run();
+        if (call.request.hasAdmin()) {
+            call.request.setCommandTerm(leaderTerm);
+        }
         call.sendNanos = clock.getNanos();
         callsInFlight.put(call.callId, call);
         peer.send(

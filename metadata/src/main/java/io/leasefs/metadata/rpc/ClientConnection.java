@@ -101,9 +101,10 @@ public final class ClientConnection implements ConnectionListener<MetadataReques
     }
 
     /** Tells the client that this server leads now, which spares it polling. */
-    public void announceElection() {
+    public void announceElection(long term) {
         connection.send(MetadataResponse.newBuilder()
                 .setCallId(Protocols.ELECTION_CALL_ID)
+                .setLeaderTerm(term)
                 .build());
     }
 

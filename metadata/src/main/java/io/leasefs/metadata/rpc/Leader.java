@@ -44,6 +44,7 @@ public final class Leader implements LeaderContext {
     private final LifecycleManager lifecycle;
     private final RequestHandler requestHandler;
     private final NamespaceBudget namespaceBudget;
+    private final CompletedCommands completedCommands = new CompletedCommands();
     private boolean isReclaimInFlight;
 
     public Leader(
@@ -71,7 +72,16 @@ public final class Leader implements LeaderContext {
                 () -> storage.getLeader().getRepair().canDeleteReplicas() ? storage.measureSpace() : null);
         namespaceBudget = new NamespaceBudget(state, Runtime.getRuntime().maxMemory(), this::isRetriedEdit);
         requestHandler = new RequestHandler(
-                settings, state, storage, editBatcher, readBatcher, sessionMonitor, epochSteps, lifecycle);
+                term,
+                settings,
+                state,
+                storage,
+                editBatcher,
+                readBatcher,
+                sessionMonitor,
+                epochSteps,
+                lifecycle,
+                completedCommands);
     }
 
     public void start() {
@@ -91,6 +101,12 @@ public final class Leader implements LeaderContext {
                 request,
                 callback,
                 admittedCallback -> requestHandler.handleRequest(connection, request, admittedCallback));
+    }
+
+    /** Runs a {@code command} that {@link #handleRequest} does not serve, unless {@code commandId} has a final answer in this term. */
+    public void runCommandOnce(
+            long commandId, Consumer<MetadataResponse> callback, Consumer<Consumer<MetadataResponse>> command) {
+        completedCommands.runOnce(commandId, callback, command);
     }
 
     /**

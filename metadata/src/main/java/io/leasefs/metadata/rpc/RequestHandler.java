@@ -46,9 +46,11 @@ final class RequestHandler {
     private final EpochSteps epochSteps;
     private final LifecycleManager lifecycle;
     private final NamespaceReader reader;
-    private final CompletedCommands completedCommands = new CompletedCommands();
+    private final CompletedCommands completedCommands;
+    private final MetadataResponse pingResponse;
 
     RequestHandler(
+            long term,
             MetadataSettings settings,
             MetadataState state,
             StorageManager storage,
@@ -56,7 +58,10 @@ final class RequestHandler {
             ReadBatcher readBatcher,
             SessionMonitor sessionMonitor,
             EpochSteps epochSteps,
-            LifecycleManager lifecycle) {
+            LifecycleManager lifecycle,
+            CompletedCommands completedCommands) {
+        this.completedCommands = completedCommands;
+        this.pingResponse = MetadataResponse.newBuilder().setLeaderTerm(term).build();
         this.epochSteps = epochSteps;
         this.settings = settings;
         this.state = state;
@@ -76,7 +81,7 @@ final class RequestHandler {
         }
         var caller = new Caller(connection, callback);
         switch (request.getBodyCase()) {
-            case PING -> callback.accept(Responses.SUCCESS);
+            case PING -> callback.accept(pingResponse);
             case EDIT -> proposeClientEdit(request.getEdit(), callback);
             case OPEN_SESSION -> openSession(request.getToken(), callback);
             case CLOSE_SESSION_ID ->

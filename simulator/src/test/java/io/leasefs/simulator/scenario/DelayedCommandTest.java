@@ -2,15 +2,20 @@ package io.leasefs.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.ChunkServerStatus;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.Membership;
 import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.testkit.Envelope;
-import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.MessageRule;
 import io.leasefs.testkit.servers.SimulatedChunkServer;
 import io.leasefs.testkit.servers.SimulatedMetadataServer;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -22,7 +27,6 @@ class DelayedCommandTest extends ScenarioFixture {
     }
 
     @Test
-    @ExpectedFailure("a leader knows only the commands that it has completed in its current term")
     void delayedRemovalKeepsNewServerAfterLeaderChanges() throws IOException {
         assertDelayedRemovalKeepsNewServer(true);
     }
@@ -39,6 +43,67 @@ class DelayedCommandTest extends ScenarioFixture {
 
         assertThat(getLeaderStatus().getStorage().getServersList())
                 .allMatch(server -> server.getDecommission() == ChunkServerStatus.Decommission.IN_SERVICE);
+    }
+
+    @Test
+    void commandSucceedsAfterItsLeaderIsElectedAgain() throws IOException {
+        client.getStatus("/");
+        promoteServer(cluster.waitForLeader());
+        runForSeconds(1);
+
+        runAdminCommand(AdminRequest.newBuilder().setRebalanceBytesPerSecond(1));
+    }
+
+    /** The simulated log refuses these commands, so a success can only be the repeated answer. */
+    @Test
+    void delayedGroupCommandsDoNotReachTheLog() throws IOException {
+        SimulatedMetadataServer leader = cluster.waitForLeader();
+        var connection = new DirectConnection(cluster, leader);
+        MetadataRequest.Builder request = MetadataRequest.newBuilder()
+                .setCommandId(1)
+                .setCommandTerm(cluster.getLogGroup().getTerm())
+                .setAdmin(AdminRequest.newBuilder().setRebalanceBytesPerSecond(0));
+        List<AdminRequest.Builder> commands = List.of(
+                AdminRequest.newBuilder()
+                        .setTransferLeadershipAddress(getFollower().getHost().getAddress()),
+                AdminRequest.newBuilder()
+                        .setSetMembers(Membership.newBuilder()
+                                .addAddresses(leader.getHost().getAddress())));
+        cluster.waitForResult(connection.sendRequest(request));
+
+        for (AdminRequest.Builder command : commands) {
+            assertThat(cluster.waitForResult(connection.sendRequest(request.setAdmin(command)))
+                            .hasFailure())
+                    .isFalse();
+        }
+        promoteServer(leader);
+        runForSeconds(1);
+        for (AdminRequest.Builder command : commands) {
+            assertThat(cluster.waitForResult(connection.sendRequest(request.setAdmin(command)))
+                            .getFailure()
+                            .getCode())
+                    .isEqualTo(ErrorCode.NOT_LEADER);
+        }
+    }
+
+    @Test
+    void commandHasTermOfAnnouncedElection() throws IOException {
+        SimulatedMetadataServer successor = getFollower();
+        List<Envelope> announcements = recordDeliveries(Envelope.matchMessage(
+                MetadataResponse.class, response -> response.getCallId() == Protocols.ELECTION_CALL_ID));
+        List<Envelope> commands = recordSends(Envelope.matchMessage(MetadataRequest.class, MetadataRequest::hasAdmin));
+        cluster.waitForLeader().crashProcess();
+        CompletableFuture<Void> result = client.getAsyncClient()
+                .runAdminCommand(
+                        AdminRequest.newBuilder().setRebalanceBytesPerSecond(0).build());
+        cluster.runFor(Duration.ofMillis(100));
+
+        promoteServer(successor);
+        cluster.waitForResult(result);
+
+        assertThat(announcements).isNotEmpty();
+        assertThat(((MetadataRequest) commands.getLast().message()).getCommandTerm())
+                .isEqualTo(cluster.getLogGroup().getTerm());
     }
 
     private void assertDelayedRemovalKeepsNewServer(boolean changesLeader) throws IOException {
