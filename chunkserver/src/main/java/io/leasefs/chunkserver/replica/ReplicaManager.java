@@ -191,7 +191,9 @@ public final class ReplicaManager {
             }
             StoredReplica existing = table.findReplica(chunkId);
             OpenReplica open = table.findOpenReplica(chunkId);
-            if (existing != null && (open == null || open.isStale || isSuperseded(copy, existing))) {
+            if (existing != null
+                    && !isOfLostLog(existing, copy)
+                    && (open == null || open.isStale || existing.getVersion() > copy.getVersion())) {
                 return failedFuture(LeaseFsException.create(
                         ErrorCode.ALREADY_EXISTS,
                         "the recovery of chunk %s at version %d has been superseded",
@@ -255,10 +257,10 @@ public final class ReplicaManager {
                 });
     }
 
-    /** A higher version of another lease in the same generation is a lost log's, and supersedes nothing. */
-    private static boolean isSuperseded(UnsealedReplica copy, StoredReplica existing) {
-        return existing.getVersion() > copy.getVersion()
-                && !ChunkVersions.areOfDifferentLeases(existing.getVersion(), copy.getVersion());
+    /** A replica of an earlier generation, or of another lease in the same one, supersedes no {@code copy} and stays as a duplicate. */
+    private static boolean isOfLostLog(StoredReplica existing, UnsealedReplica copy) {
+        return Duplicates.getGeneration(existing) < Duplicates.getGeneration(copy)
+                || ChunkVersions.areOfDifferentLeases(existing.getVersion(), copy.getVersion());
     }
 
     private static boolean isReplaceable(OpenReplica existing, ReplicaHeader header) {

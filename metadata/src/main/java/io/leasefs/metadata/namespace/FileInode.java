@@ -1,6 +1,9 @@
 package io.leasefs.metadata.namespace;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leasefs.metadata.wire.UploadRecord;
+import io.leasefs.protocol.ChunkVersions;
 import io.leasefs.protocol.wire.AddChunk;
 import io.leasefs.protocol.wire.CreateFile;
 import java.util.List;
@@ -79,6 +82,16 @@ public record FileInode(
     public boolean isRemovedOnRevocation() {
         CreateFile publication = lease == null ? null : lease.publication();
         return publication != null && upload == null && !(publication.getKeepIncomplete() && chunkCount > 0);
+    }
+
+    /**
+     * Returns whether {@code version} proves that a replica with the id of an open chunk is from another lease than that chunk.
+     * A log that had lost edits may have issued the id twice.
+     */
+    public boolean isOfOtherLease(long version) {
+        long leaseEpoch = isRestored() ? requireNonNull(lease).interruptedEpoch() : epoch;
+        return ChunkVersions.areOfDifferentLeases(version, leaseEpoch)
+                || IdAllocator.getEpochGeneration(version) < IdAllocator.getEpochGeneration(leaseEpoch);
     }
 
     /** Returns the open chunks in index order. */

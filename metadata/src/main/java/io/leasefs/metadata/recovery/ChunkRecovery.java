@@ -1,5 +1,6 @@
 package io.leasefs.metadata.recovery;
 
+import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.repair.CopyAttempts;
 import io.leasefs.metadata.repair.CopyRequest;
 import io.leasefs.metadata.repair.CopyScheduler;
@@ -415,14 +416,14 @@ final class ChunkRecovery {
      * Tries to copy the selected extent to one more server. If no replica holds all of it, the copy merges the intact packets
      * of the damaged ones. After a failure the members are fenced again.
      */
-    void startCopy(ChunkSeal seal, CopyScheduler copies, Runnable onCopyEnd) {
+    void startCopy(FileInode file, ChunkSeal seal, CopyScheduler copies, Runnable onCopyEnd) {
         Progress extent = getEvidence().selectExtent();
         Member bestSource = members.stream()
                 .filter(member -> member.holdsExtent(extent))
                 .min(Comparator.comparing(Member::lacksVersion))
                 .orElse(null);
         List<CopyRequest.Source> sources = new ArrayList<>();
-        List<ServerState> excludedServers = new ArrayList<>(listHoldersOfOtherData());
+        List<ServerState> excludedServers = new ArrayList<>(listHoldersOfOtherData(file));
         for (Member member : members) {
             ServerState server = scope.directory().findServer(member.storageId);
             if (server == null) {
@@ -455,10 +456,14 @@ final class ChunkRecovery {
                 });
     }
 
-    /** Returns the servers whose replica of this chunk id has packets that did not come from this pipeline, or is sealed and intact. */
-    private List<ServerState> listHoldersOfOtherData() {
+    /**
+     * Returns the servers whose replica of this chunk id has packets that did not come from this pipeline, or is sealed and intact.
+     * A lost log's replica excludes no server that would keep it as a duplicate.
+     */
+    private List<ServerState> listHoldersOfOtherData(FileInode file) {
         return scope.replicas().getReplicas(chunkId).trackedReplicas().stream()
                 .filter(replica -> replica.hasData() && !replica.isDuplicate())
+                .filter(replica -> !replica.isKeptWhenDisplaced() || !file.isOfOtherLease(replica.getVersion()))
                 .filter(replica -> isSealedQuery()
                         ? replica.getState() != ReplicaState.CORRUPT || replica.getVersion() != version
                         : replica.getState() != ReplicaState.UNSEALED

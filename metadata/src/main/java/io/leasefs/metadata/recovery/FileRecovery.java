@@ -187,7 +187,7 @@ final class FileRecovery {
                                     || (seal.getEndOffset() > replicatedEnd && !chunk.isAsDurableAsCommitted(seal)))) {
                 isReplicated = false;
                 if (copies != null) {
-                    chunk.startCopy(seal, copies, onCopyEnd);
+                    chunk.startCopy(file, seal, copies, onCopyEnd);
                 }
             }
         }

@@ -1,7 +1,6 @@
 package io.leasefs.metadata.recovery;
 
 import static io.leasefs.metadata.namespace.IdAllocator.getEpochGeneration;
-import static io.leasefs.protocol.ChunkVersions.areOfDifferentLeases;
 import static io.leasefs.protocol.ChunkVersions.isLastEpoch;
 import static java.util.Objects.requireNonNull;
 
@@ -52,11 +51,9 @@ final class RestoredChunks {
                 .filter(replica -> replica.report().getPipelineId() == chunk.getPipelineId())
                 .mapToLong(TrackedReplica::getVersion)
                 .reduce(FIRST_EPOCH, Math::max);
-        // A log that had lost edits may have given this chunk id to another lease.
         long interruptedEpoch = requireNonNull(file.lease()).interruptedEpoch();
         List<TrackedReplica> sealedReplicas = replicas.stream()
-                .filter(replica -> !areOfDifferentLeases(replica.getVersion(), interruptedEpoch))
-                .filter(replica -> getEpochGeneration(replica.getVersion()) >= getEpochGeneration(interruptedEpoch))
+                .filter(replica -> !file.isOfOtherLease(replica.getVersion()))
                 .filter(replica ->
                         replica.getState() == ReplicaState.SEALED || replica.getState() == ReplicaState.CORRUPT)
                 .toList();

@@ -239,12 +239,11 @@ class ReissuedIdTest {
         assertThat(client.readFile(PATH)).isEqualTo(expectedBytes);
     }
 
-    @Test
-    @ExpectedFailure(
-            "replicas of a lost log under the id of an open chunk exclude their servers as copy targets, and are not deletable")
-    void recoversOpenFileIfEveryCopyTargetHoldsLostData() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recoversOpenFileIfEveryCopyTargetHoldsLostData(boolean isLostFileClosed) throws IOException {
         ByteString oldImage = stopNewHoldersAndTakeImage();
-        writeBytes(cluster.createClient().createFile(PATH), true);
+        byte[] lostBytes = writeBytes(cluster.createClient().createFile(PATH), isLostFileClosed);
         long lostFileId = cluster.getFile(PATH).id();
         startFromImage(oldImage, 0);
         byte[] expectedBytes = writeBytes(cluster.createClient().createFile(PATH), false);
@@ -254,6 +253,17 @@ class ReissuedIdTest {
         SimulatedClient client = startLostHoldersAndAcceptLoss();
         cluster.runFor(
                 ScenarioFixture.SETTINGS.deadServerTimeout().plus(ScenarioFixture.SETTINGS.partitionHoldTimeout()));
+        assertThat(cluster.isFileClosed(PATH))
+                .as("file is closed before any deletion")
+                .isTrue();
+        lostHolders.forEach(SimulatedNode::restartProcess);
+        cluster.runFor(Duration.ofSeconds(10));
+        assertThat(getClusterStatus().getStorage().getUnderReplicatedChunkCount())
+                .isZero();
+        assertThat(getClusterStatus().getStorage().getUnknownReplicaCount()).isGreaterThanOrEqualTo(lostHolders.size());
+        assertThat(lostHolders)
+                .allMatch(server -> ScenarioFixture.findStoredBytes(server, Arrays.copyOf(lostBytes, 32))
+                        .isPresent());
 
         cluster.waitForResult(client.getAsyncClient()
                 .runAdminCommand(AdminRequest.newBuilder()
@@ -265,6 +275,7 @@ class ReissuedIdTest {
         assertThat(cluster.isFileClosed(PATH))
                 .as("file is closed, with alerts %s", getClusterStatus().getAlertsList())
                 .isTrue();
+        assertThat(cluster.isFullyReplicated(PATH)).isTrue();
     }
 
     @ParameterizedTest
