@@ -53,7 +53,8 @@ record ChunkEvidence(int chunkIndex, List<FenceResult> answers, boolean isComple
      * and a damaged one only if its last stored packet is intact and within the extent.
      *
      * <p>A power loss can tear the same unacknowledged write on every member. If all three replicas are present, a tail
-     * that may be torn is therefore accepted too: the alternative is damage to the same packet on all three.
+     * that may be torn is therefore accepted too: the alternative is damage to the same packet on all three. So is
+     * a hole in the last flush that each of the three can explain by a write that was stored out of order.
      */
     boolean isEndProven() {
         if (hasContinuousReplica()) {
@@ -66,6 +67,14 @@ record ChunkEvidence(int chunkIndex, List<FenceResult> answers, boolean isComple
                 .map(FenceResult::getDamage)
                 .anyMatch(damage -> damage.getHasReadError() && hasPacketsAfter(damage, endOffset))) {
             return false;
+        }
+        if (isComplete
+                && acceptsTornTail
+                && streamReplicas()
+                        .map(FenceResult::getDamage)
+                        .allMatch(damage ->
+                                damage.getMayBeReorderedWrite() && damage.getTail() != ReplicaDamage.Tail.DAMAGED)) {
+            return true;
         }
         return isComplete
                 && streamReplicas()

@@ -31,6 +31,12 @@ final class PacketScanner {
     /** The gapless extents that damaged bytes have ended. The first one is empty if the first packet is damaged. */
     private final List<Progress> endedExtents = new ArrayList<>();
 
+    /** The position of the damaged bytes after each of {@link #endedExtents}. */
+    private final List<Long> holePositions = new ArrayList<>();
+
+    /** The flush points after the first damaged byte. */
+    private int laterFlushPointCount;
+
     private boolean hasReadError;
     private boolean hasDeviceError;
 
@@ -52,19 +58,16 @@ final class PacketScanner {
                 buffer.release();
             }
         }
-        if (builder.getPacketBytes() == limitBytes) {
-            return summarizeScan(Tail.INTACT);
-        }
-        return summarizeScan(
-                hasReadError || evidence.isSynced(builder.getPacketBytes())
-                        ? Tail.DAMAGED
-                        : classifyTail(reader, limitBytes));
+        Tail tail = builder.getPacketBytes() == limitBytes
+                ? Tail.INTACT
+                : classifyBytes(reader, builder.getPacketBytes(), limitBytes, evidence);
+        return summarizeScan(tail, mayBeReorderedWrite(reader, limitBytes, evidence));
     }
 
     /** Ends a scan whose remaining bytes cannot be read at all. */
     PacketScan abortScan(IOException error) {
         recordReadError(error);
-        return summarizeScan(Tail.DAMAGED);
+        return summarizeScan(Tail.DAMAGED, false);
     }
 
     private void recordReadError(IOException error) {
@@ -93,19 +96,41 @@ final class PacketScanner {
                 return false;
             }
             endedExtents.add(extent);
+            holePositions.add(builder.getPacketBytes());
             builder.skipBytes(skippedBytes);
             if (skippedBytes == Packets.HEADER_BYTES) {
                 // Only an empty packet is that short, and every empty packet is a flush point.
                 builder.addFlushPoint(Packets.getStartOffset(buffer, index));
             }
         }
+        if (!endedExtents.isEmpty() && Packets.isFlushPoint(buffer, index)) {
+            laterFlushPointCount++;
+        }
         return builder.addPacket(buffer, index);
     }
 
+    /** A recovery drops the packets after such holes, so more than one flush there must wait for an operator. */
+    private boolean mayBeReorderedWrite(PacketReader reader, long limitBytes, SyncEvidence evidence)
+            throws IOException {
+        if (holePositions.isEmpty() || holePositions.size() >= MAX_EXTENT_COUNT || laterFlushPointCount > 1) {
+            return false;
+        }
+        for (long position : holePositions) {
+            if (classifyBytes(reader, position, limitBytes, evidence) != Tail.INTACT) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** A torn packet was never acknowledged, so it does not count as damage. Any other invalid packet may have been. */
-    private Tail classifyTail(PacketReader reader, long limitBytes) throws IOException {
-        int lengthBytes = (int) Math.min(limitBytes - builder.getPacketBytes(), TornPackets.MAX_INSPECTED_BYTES);
-        ByteBuf tail = reader.readBuffer(builder.getPacketBytes(), lengthBytes, this::recordReadError);
+    private Tail classifyBytes(PacketReader reader, long position, long limitBytes, SyncEvidence evidence)
+            throws IOException {
+        if (hasReadError || evidence.isSynced(position)) {
+            return Tail.DAMAGED;
+        }
+        int lengthBytes = (int) Math.min(limitBytes - position, TornPackets.MAX_INSPECTED_BYTES);
+        ByteBuf tail = reader.readBuffer(position, lengthBytes, this::recordReadError);
         try {
             if (hasReadError) {
                 return Tail.DAMAGED;
@@ -116,7 +141,7 @@ final class PacketScanner {
         }
     }
 
-    private PacketScan summarizeScan(Tail tail) {
+    private PacketScan summarizeScan(Tail tail, boolean mayBeReorderedWrite) {
         PacketIndex index = builder.buildIndex();
         List<Progress> extents = new ArrayList<>(endedExtents);
         extents.add(builder.getLastExtent());
@@ -126,7 +151,8 @@ final class PacketScanner {
         ReplicaDamage.Builder damage = ReplicaDamage.newBuilder()
                 .addAllLaterExtents(extents.subList(1, Math.min(extents.size(), MAX_EXTENT_COUNT)))
                 .setTail(extents.size() > MAX_EXTENT_COUNT ? Tail.DAMAGED : tail)
-                .setHasReadError(hasReadError);
+                .setHasReadError(hasReadError)
+                .setMayBeReorderedWrite(mayBeReorderedWrite);
         return new PacketScan(index, extents.getFirst(), damage.build(), hasDeviceError);
     }
 }
