@@ -4,9 +4,13 @@
 Both sealed replicas have a damaged index and a damaged last packet, which the unsealed one holds. No byte is lost: `accept-data-loss` closes the file with all of them.
 
 **Cause.** Without an index a sealed replica ends at its last intact packet, so nothing proves that the lost log showed the packet after it. `FileRecovery.replicateExtents` therefore requires a second holder.
-The copy may not replace a sealed replica, and with three servers it has no other target.
+The copy could not replace a sealed replica, and with three servers it had no other target.
 
-**Still open.** No fix was attempted. A close without the copy could show unacknowledged bytes that one disk holds. A copy onto a sealed holder would displace packets that may be the only intact ones,
-and would have to merge sources of two versions.
+**Fix.** If one unsealed replica has the whole extent, its copy may displace a corrupt sealed one. That stays as a duplicate until the chunk has three current replicas.
+A close without the copy was rejected, because it could show unacknowledged bytes that one disk holds.
 
-**Test.** `RestoreTest.recoversLastPacketFromAnUnsealedReplicaIfTheSealedOnesLackTheirIndex`, an expected failure.
+**Cost.** None.
+
+**Limit.** If the unsealed replica is damaged too, the copy would have to merge sources of two versions. The file still waits for `accept-data-loss` then.
+
+**Test.** `RestoreTest.recoversLastPacketFromAnUnsealedReplicaIfTheSealedOnesLackTheirIndex`.
