@@ -16,7 +16,7 @@ then repeated `maintenance start` with a delay of 6 s, so its retries have one t
 ## A later term, and the commands of the group
 
 **Found by** reading. A duplicate still acted if its connection survived until its server led in a later term, which has an empty table. `set-members` and
-`transfer-leadership` did not reach the table at all.
+`transfer-leadership` did not reach the table at all, which an independent, model-run test of the operator's tools then showed on real processes: a delayed `set-members` shrank a group again.
 
 **Fix.** Each attempt names the leader's term, which the Java client learns from the answer to its ping or from the announcement of an election, and the `leasefs`
 command from the status. A leader of another term refuses it with `NOT_LEADER`. A caller that still waits then repeats it with the new term. The two commands use the table.

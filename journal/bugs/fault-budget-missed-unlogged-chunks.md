@@ -10,6 +10,6 @@ would be the same. Closing the file would turn that loss into a silently shorten
 
 **Fix.** The budget also refuses to damage the only undamaged member of a chunk that is open, or that is created and can still be logged. No checker changed.
 
-**Cost.** The new rule draws no random number, so only a seed that reaches such a fault changes.
+**Cost.** The new rule draws no random number, so only a seed that reaches such a fault changes: of seeds 1 to 2,000, only 384 and 1557 have another trace.
 
 **Test.** `FaultBudgetTest`.

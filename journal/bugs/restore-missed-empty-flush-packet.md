@@ -30,3 +30,12 @@ A backup from before that edit still missed the flush. It now stores the flush p
 **Still open.** A flush after the backup is missed in the same case (`keepsLaterFlushThatAnEmptyPacketMarkedInTheNextChunk`, an expected failure). The restore keeps
 the bytes on disk. Awaiting the edit would not help, because the backup lacks it. Resending the last byte would give two chunks different packet boundaries,
 which copies between overlapping chunks rely on. A flush is also missed if an index of 0.2.0 has an entry for its empty packet.
+
+Once the lost log has deleted the new chunk, no disk records that flush, so no change of the restore alone can find it. These designs were examined, and none was built:
+
+| Design | Why not |
+|---|---|
+| close a restored file at the end of its sealed replicas | That end need not be a flush point, so the file could get a torn tail. |
+| store the flush point with the previous chunk's seal | That replica can be sealed before the flush, and both stores would need a new format. |
+| keep the replicas of a chunk that has only an empty packet | The log has no version for an empty chunk, so repair, moves and deletion would need a new kind of replica. |
+| hold back the last byte until the flush, so that no packet is empty | It removes the cause, but changes the packets and the memory accounting of every writer, for a flush that a restore does not promise to keep. |

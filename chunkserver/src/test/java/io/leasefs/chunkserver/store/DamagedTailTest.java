@@ -1,6 +1,7 @@
 package io.leasefs.chunkserver.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import io.leasefs.chunkserver.TestPackets;
@@ -9,9 +10,11 @@ import io.leasefs.chunkserver.store.log.LogReplicaStoreTest.LogStoreType;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
+import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.SimulatedDisk;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -22,6 +25,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -166,6 +170,67 @@ final class DamagedTailTest {
     private UnsealedReplica createReplica(StoreType storeType) {
         fixture = new StoreFixture(storeType == StoreType.LOG ? new LogStoreType() : new FileStoreType(), 1, null);
         return fixture.createReplica();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"LOG, false", "LOG, true", "FILE, false", "FILE, true"})
+    void ignoresPacketInPayloadOfPacketWithAnyDamagedByte(StoreType storeType, boolean hasNextPacket)
+            throws IOException {
+        writeNestedPacket(storeType, hasNextPacket);
+
+        for (int position = packetPosition; position < endPosition; position++) {
+            for (int mask : ERROR_MASKS) {
+                UnsealedReplica replica = loadWithBytes(position, (byte) (storedBytes[position] ^ mask));
+                assertNestedPacketIsIgnored(replica);
+                assertThat(replica.getDamage().getLaterExtentsList()).hasSize(hasNextPacket ? 1 : 0);
+            }
+        }
+    }
+
+    @Test
+    @ExpectedFailure(
+            "a packet's checksum does not cover its position, so one in the payload after a destroyed header looks stored")
+    void ignoresPacketInPayloadOfPacketWithDestroyedHeader() throws IOException {
+        writeNestedPacket(StoreType.FILE, true);
+
+        assertNestedPacketIsIgnored(loadWithBytes(packetPosition, new byte[Packets.HEADER_BYTES]));
+    }
+
+    @Test
+    @ExpectedFailure("a scan reports at most 64 intact extents, so a recovery cannot merge the packets after them")
+    void reportsEveryIntactExtentOfHeavilyDamagedReplica() throws IOException {
+        int holeCount = 100;
+        UnsealedReplica replica = createReplica(StoreType.FILE);
+        byte[] firstPacket = appendPacket(replica, createRandomBytes(FIRST_PAYLOAD_BYTES), true);
+        for (int index = 1; index < 2 * holeCount; index++) {
+            appendPacket(replica, createRandomBytes(FIRST_PAYLOAD_BYTES), true);
+        }
+        locatePacket(StoreType.FILE, firstPacket);
+        for (int index = 0; index < holeCount; index++) {
+            storedBytes[packetPosition + 2 * index * firstPacket.length + Packets.HEADER_BYTES] ^= 1;
+        }
+
+        assertThat(loadWithBytes(0, storedBytes).getDamage().getLaterExtentsList())
+                .hasSize(holeCount);
+    }
+
+    /** The second packet's payload starts with an intact packet of the same file and offset. */
+    private void writeNestedPacket(StoreType storeType, boolean hasNextPacket) {
+        UnsealedReplica replica = createReplica(storeType);
+        appendPacket(replica, createRandomBytes(FIRST_PAYLOAD_BYTES), false);
+        byte[] payload = createRandomBytes(Packets.HEADER_BYTES + 8);
+        Packets.setHeader(Unpooled.wrappedBuffer(payload), 0, TestPackets.FILE_ID, FIRST_PAYLOAD_BYTES, 4, true);
+        byte[] packet = appendPacket(replica, payload, true);
+        if (hasNextPacket) {
+            appendPacket(replica, createRandomBytes(LAST_PAYLOAD_BYTES), true);
+        }
+        locatePacket(storeType, packet);
+    }
+
+    private static void assertNestedPacketIsIgnored(UnsealedReplica replica) {
+        assertThatThrownBy(() -> replica.readPackets(FIRST_PAYLOAD_BYTES, 1)).isInstanceOf(IOException.class);
+        assertThat(replica.getDamage().getLaterExtentsList())
+                .noneMatch(extent -> extent.getStartOffset() == FIRST_PAYLOAD_BYTES);
     }
 
     private void writeReplica(StoreType storeType, byte[] lastPayload) {

@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -102,19 +103,19 @@ public record PacketReader(ByteBufAllocator allocator, ReadableFile file, ChunkI
 
     /**
      * Returns the index of the intact packet that contains {@code offset}, or -1. If a damaged header breaks the chain of
-     * packets, every index is tried.
+     * packets, every later index is tried.
      */
     private int findPacket(ByteBuf buffer, long bufferOffset, long offset) {
         int indexLimit = buffer.writerIndex() - Packets.HEADER_BYTES;
-        for (int index = 0; index <= indexLimit; index += Packets.getPacketLength(buffer, index)) {
+        boolean isPacketStart = true;
+        for (int index = 0; index <= indexLimit; ) {
             if (containsOffset(buffer, index, bufferOffset, offset)) {
                 return index;
             }
-        }
-        for (int index = 1; index <= indexLimit; index++) {
-            if (containsOffset(buffer, index, bufferOffset, offset)) {
-                return index;
-            }
+            OptionalInt packetBytes =
+                    isPacketStart ? PacketFraming.findPacketBytes(buffer, index, chunkId) : OptionalInt.empty();
+            isPacketStart = packetBytes.isPresent();
+            index += packetBytes.orElse(1);
         }
         return -1;
     }

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 
 /** Finds the intact packets among the stored bytes of one replica, and resynchronizes after damaged bytes. */
 final class PacketScanner {
@@ -37,6 +38,7 @@ final class PacketScanner {
     /** The flush points after the first damaged byte. */
     private int laterFlushPointCount;
 
+    private boolean isAtPacketStart = true;
     private boolean hasReadError;
     private boolean hasDeviceError;
 
@@ -82,7 +84,14 @@ final class PacketScanner {
         while (index < Math.min(startLimit, buffer.writerIndex())) {
             boolean isAdded =
                     PacketReader.isIntact(buffer, index, chunkId) && addPacket(buffer, index, bufferPosition + index);
-            index += isAdded ? Packets.getPacketLength(buffer, index) : 1;
+            OptionalInt packetBytes = OptionalInt.empty();
+            if (isAdded) {
+                packetBytes = OptionalInt.of(Packets.getPacketLength(buffer, index));
+            } else if (isAtPacketStart) {
+                packetBytes = PacketFraming.findPacketBytes(buffer, index, chunkId);
+            }
+            isAtPacketStart = packetBytes.isPresent();
+            index += packetBytes.orElse(1);
         }
         return Math.max(index, startLimit);
     }
