@@ -1,4 +1,4 @@
-# After a stop, a standby on a nearly full disk fences the recorder without a key frame (open)
+# After a stop, a standby on a nearly full disk fenced the recorder without a key frame
 
 - **Found by:** An independent, model-run test of the recorder.
 - **Symptom:** SIGTERM stopped `record` a few frames after a key frame. It returned with `--take-over`, 12 KB in its spool and 40 MiB free on its disk,
@@ -8,6 +8,7 @@
   `SpooledFeed.waitUntilAbleToRecord` then takes its branch for a full spool, which fences without a key frame.
 - **Regression:** The fix that [uploads the frames read during a stop](stop-dropped-read-frames.md) caused this case; before it, only a restart after
   SIGKILL was affected. That fix stays, because the lost footage was worse.
-- **Suggested fix:** Let a standby read into the disk's reserve until its first key frame. No fix was tried.
-- **Test:** `StandbyAfterStopTest#hasSpaceUntilKeyFrameOnSmallDisk`, an expected failure. It checks the spool's state that selects the branch, not the
-  fencing itself, so a fix in `SpooledFeed` alone needs another test. `StandbyWithFullSpoolTest` shows that branch on real processes.
+- **Fix:** A standby reads into [a reserve](standby-with-full-spool-fences.md) until its first key frame. With less than 4 MiB free, the bug remains.
+- **Cost:** Until that key frame, a standby can leave its disk with 4 MiB free instead of 64 MiB.
+- **Test:** `StandbyAfterStopTest#hasSpaceUntilKeyFrameOnSmallDisk` checks the spool's state that selects the branch. `StandbyWithFullSpoolTest` shows
+  that branch on real processes.

@@ -40,6 +40,8 @@ final class SegmentScanner implements SplitListener {
     private boolean isRefuted;
     private long groupElementCount;
     private long previousGroupElementCount;
+    private long gapStreamOffset;
+    private long frameCountBeforeGap;
 
     SegmentScanner(SegmentRecord segment) {
         streamStartOffset = segment.getStreamStartOffset();
@@ -174,11 +176,21 @@ final class SegmentScanner implements SplitListener {
         return streamStartOffset + scanner.getBoundary();
     }
 
+    /** If MPEG-TS lacks packets before the unscanned bytes of {@code log}, {@link #hasKeyFrame} needs a key frame after them. */
+    void ignoreKeyFramesBeforeGap(SpoolLog log) throws IOException {
+        if (scanner.hasGapBefore(readUnscannedBytes(log, Long.MAX_VALUE))) {
+            gapStreamOffset = offset - streamStartOffset;
+            frameCountBeforeGap = scanner.getFrameCount();
+        }
+    }
+
     /** Also returns true for data without key frames, and for video whose key frames are not recognized. */
     boolean hasKeyFrame() {
         return switch (getFormat()) {
             case UNSTRUCTURED -> true;
-            case MPEG_TS -> scanner.getFirstKeyFrameOffset() >= 0 || scanner.getFrameCount() > MAX_GROUP_FRAME_COUNT;
+            case MPEG_TS ->
+                scanner.getLastKeyFrameOffset() >= gapStreamOffset
+                        || scanner.getFrameCount() - frameCountBeforeGap > MAX_GROUP_FRAME_COUNT;
             case FRAGMENTED_MP4, MATROSKA -> scanner.getBoundary() > 0;
         };
     }

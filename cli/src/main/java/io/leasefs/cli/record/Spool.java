@@ -28,6 +28,8 @@ final class Spool {
     private static final int MAX_SEGMENT_COUNT = 4096;
     private static final int MAX_FLUSH_TARGET_COUNT = 1024;
     private static final int MIN_USABLE_DISK_BYTES = 64 << 20;
+    private static final int MAX_RESERVE_BYTES = 64 << 20;
+    private static final int MIN_USABLE_DISK_BYTES_WITH_RESERVE = 4 << 20;
     private static final int INDEX_RETRY_DELAY_MILLIS = 100;
     private static final int SYNC_AGE_CALL_COUNT = 3;
 
@@ -45,6 +47,7 @@ final class Spool {
     private final long restoredEndOffset;
     private boolean isInputClosed;
     private boolean isIndexStale;
+    private boolean isReserveEnabled;
 
     Spool(SpoolDirectory directory, String clusterId, String feedName, long capacityBytes) throws IOException {
         this.directory = directory;
@@ -158,11 +161,22 @@ final class Spool {
         return List.copyOf(segments);
     }
 
+    /**
+     * The reserve extends the limits of {@link #hasSpace}. It is for a standby, which can upload its backlog only after it has
+     * read a key frame.
+     */
+    synchronized void setReserveEnabled(boolean isEnabled) {
+        isReserveEnabled = isEnabled;
+    }
+
     /** A backlog leaves space on the disk, because a copy-on-write file system needs some to overwrite the index. */
     synchronized boolean hasSpace() {
-        return log.getStoredBytes() + SpoolLog.MAX_APPEND_BYTES <= capacityBytes
-                && segments.size() < MAX_SEGMENT_COUNT
-                && !(hasFlushTarget() && directory.getUsableBytes() < MIN_USABLE_DISK_BYTES);
+        long reserveBytes = isReserveEnabled ? Math.min(capacityBytes, MAX_RESERVE_BYTES) : 0;
+        int maxSegmentCount = isReserveEnabled ? 2 * MAX_SEGMENT_COUNT : MAX_SEGMENT_COUNT;
+        int minUsableBytes = isReserveEnabled ? MIN_USABLE_DISK_BYTES_WITH_RESERVE : MIN_USABLE_DISK_BYTES;
+        return log.getStoredBytes() + SpoolLog.MAX_APPEND_BYTES - reserveBytes <= capacityBytes
+                && segments.size() < maxSegmentCount
+                && !(hasFlushTarget() && directory.getUsableBytes() < minUsableBytes);
     }
 
     /** Returns whether the spool is full although it has nothing for the cluster. */

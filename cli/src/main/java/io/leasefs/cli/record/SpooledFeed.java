@@ -58,6 +58,7 @@ final class SpooledFeed {
                 settings.flushSettings(),
                 InstantSource.system(),
                 () -> System.nanoTime() / 1_000_000);
+        spool.setReserveEnabled(role == Role.TAKE_OVER);
         if (role == Role.DRAIN) {
             splitter.suspendInput();
         } else if (role == Role.FINAL_DRAIN) {
@@ -86,6 +87,7 @@ final class SpooledFeed {
                 .withOperationTimeout(TIMEOUT)
                 .withFlushTimeout(TIMEOUT));
         boolean isDrain = role == Role.TAKE_OVER ? !waitUntilAbleToRecord() : role != Role.RECORD;
+        spool.setReserveEnabled(false);
         if (isDrain && role == Role.TAKE_OVER) {
             System.err.println("leasefs: stopped before the input reached a key frame, so no recorder was fenced");
         }
@@ -109,7 +111,8 @@ final class SpooledFeed {
 
     /**
      * A standby fences the other recorder only once it has a key frame of its own, so that every frame is in the file of at
-     * least one of the two. Returns false if it is stopped first, or if its input ends without one.
+     * least one of the two. Returns false if it is stopped first, or if its input ends without one. If the spool's reserve is
+     * full too, only an upload lets it read on, so it fences for any pending input.
      */
     private boolean waitUntilAbleToRecord() throws InterruptedException {
         while (!recorder.isStopRequested()) {

@@ -287,7 +287,10 @@ final class StreamSplitter {
         while (live.scanner.scanStoredBytes(log)) {
             handleScanResults(live);
             schedule.recordInput(live.scanner.getBoundary(), nowMillis);
-            hasNewKeyFrame = hasNewKeyFrame || (hasNewInput() && live.scanner.hasKeyFrame());
+            if (!hasNewKeyFrame && hasNewInput() && live.scanner.hasKeyFrame()) {
+                hasNewKeyFrame = true;
+                spool.setReserveEnabled(false);
+            }
         }
     }
 
@@ -352,7 +355,8 @@ final class StreamSplitter {
         return SpoolPosition.newBuilder().setOffset(offset).build();
     }
 
-    private void continueStream(LiveStream live) {
+    private void continueStream(LiveStream live) throws IOException {
+        live.scanner.ignoreKeyFramesBeforeGap(spool.getLog());
         live.isRestored = false;
         live.scanner.checkNextFrameTime();
         live.check = null;

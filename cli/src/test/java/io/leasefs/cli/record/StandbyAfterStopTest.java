@@ -44,7 +44,6 @@ class StandbyAfterStopTest extends SimulatedRecorder {
     }
 
     @Test
-    @ExpectedFailure("a remainder makes the spool of a standby count as full on a disk with less than 64 MiB free")
     void hasSpaceUntilKeyFrameOnSmallDisk() throws Exception {
         usableBytes = 40 << 20;
         runStandbyAfterGap(26);
@@ -55,14 +54,41 @@ class StandbyAfterStopTest extends SimulatedRecorder {
     }
 
     @Test
-    @ExpectedFailure("after a gap of less than 1 s in MPEG-TS, a standby counts the key frame in its spool as new")
     void reportsNoKeyFrameAfterShortGap() throws Exception {
         runStandbyAfterGap(24);
 
         assertThat(splitter.hasNewKeyFrame()).as("hasNewKeyFrame").isFalse();
     }
 
-    /** The stop ends the file at the key frame with index 50. The standby's input lies between those at 75 and 100. */
+    @Test
+    void reportsRestoredKeyFrameWithoutGap() throws Exception {
+        runStandbyAfterGap(0);
+
+        assertThat(splitter.hasNewKeyFrame()).isTrue();
+    }
+
+    @Test
+    void reportsKeyFrameAfterShortGapAndDisablesReserve() throws Exception {
+        usableBytes = 40 << 20;
+        runStandbyAfterGap(10);
+
+        assertThat(splitter.hasNewKeyFrame()).isTrue();
+        nowMillis += FlushSchedule.MAX_KEY_FRAME_WAIT_MILLIS;
+        splitter.runTimers();
+        assertThat(spool.hasSpace()).isFalse();
+    }
+
+    @Test
+    @ExpectedFailure(
+            "a standby cannot read up to a key frame on a disk with less than 4 MiB free, so it fences without one")
+    void hasSpaceUntilKeyFrameOnFullDisk() throws Exception {
+        usableBytes = 1 << 20;
+        runStandbyAfterGap(26);
+
+        assertThat(spool.hasSpace()).isTrue();
+    }
+
+    /** The stop ends the file at the key frame with index 50. The next key frames have the indexes 75 and 100. */
     private void runStandbyAfterGap(int gapFrameCount) throws Exception {
         byte[] clip = Clips.encodeClip(5, " -an -c:v libx264 -preset ultrafast -threads 1 -g 25" + Clips.MPEG_TS);
         List<Integer> frameOffsets = Clips.findVideoFrames(clip);
@@ -73,6 +99,7 @@ class StandbyAfterStopTest extends SimulatedRecorder {
         uploadSpool();
 
         restartRecorder();
+        spool.setReserveEnabled(true);
         int firstIndex = SPOOL_END_FRAME_INDEX + gapFrameCount;
         for (int index = firstIndex; index < firstIndex + STANDBY_FRAME_COUNT && splitter.mayReadInput(); index++) {
             nowMillis += 40;

@@ -207,6 +207,11 @@ public final class BoundaryScanner {
         return !STREAM_START.matcher(prefix).lookingAt() && (parser == null || parser.isContinuedBy(bytes.slice()));
     }
 
+    /** Returns whether the continuity counters or timestamps of MPEG-TS skip before {@code bytes}. It needs a listener. */
+    public boolean hasGapBefore(ByteBuffer bytes) {
+        return parser instanceof TransportStreamParser transportStream && transportStream.hasGapBefore(bytes.slice());
+    }
+
     /**
      * For a writer that gets no further bytes until the boundary advances. In MPEG-TS, it takes a pause for the end of a
      * frame, or else accepts a partial frame, if the bytes after the last boundary belong to more than one frame of video.
@@ -227,9 +232,9 @@ public final class BoundaryScanner {
         return parser == null ? 0 : Math.max(getBoundary(), Math.min(offset, parser.getSettledOffset()));
     }
 
-    /** Returns the offset of the first key frame, which need not be an entry point, or -1. It needs a listener. */
-    public long getFirstKeyFrameOffset() {
-        return results.getFirstKeyFrameOffset();
+    /** Returns the offset of the last key frame, which need not be an entry point, or -1. It needs a listener. */
+    public long getLastKeyFrameOffset() {
+        return results.getLastKeyFrameOffset();
     }
 
     /** Returns how many frames of the first video stream have started. Only those of MPEG-TS are counted. */

@@ -21,7 +21,7 @@ final class ScanResults {
     private long boundary;
     private long lastStreamStartOffset;
     private int skippedKeyFrameCount;
-    private long firstKeyFrameOffset = -1;
+    private long lastKeyFrameOffset = -1;
     private long frameCount;
 
     ScanResults(@Nullable SplitListener listener) {
@@ -94,8 +94,8 @@ final class ScanResults {
         return lastStreamStartOffset;
     }
 
-    long getFirstKeyFrameOffset() {
-        return firstKeyFrameOffset;
+    long getLastKeyFrameOffset() {
+        return lastKeyFrameOffset;
     }
 
     long getFrameCount() {
@@ -112,9 +112,7 @@ final class ScanResults {
 
     /** @param mayBecomeBoundary whether a key frame after the boundary only awaits the next packets of other streams */
     void addKeyFrame(long offset, ByteString header, boolean mayBecomeBoundary) {
-        if (firstKeyFrameOffset < 0) {
-            firstKeyFrameOffset = offset;
-        }
+        lastKeyFrameOffset = offset;
         var entryPoint = new EntryPoint(offset, header, false);
         if (offset == boundary || (offset > boundary && skippedKeyFrameCount >= MAX_SKIPPED_KEY_FRAME_COUNT)) {
             unconfirmedKeyFrames.clear();

@@ -19,6 +19,12 @@ import org.jspecify.annotations.Nullable;
  * {@link PacketLayout}, and then parses them from the first. So it also scans all data that has no other format.
  */
 final class TransportStreamParser implements ContainerParser {
+    private enum Continuity {
+        CONTINUOUS,
+        GAP,
+        OTHER_STREAM
+    }
+
     private static final PacketLayout[] LAYOUTS = PacketLayout.values();
     private static final int WINDOW_BYTES = 8 << 10;
 
@@ -103,8 +109,16 @@ final class TransportStreamParser implements ContainerParser {
 
     @Override
     public boolean isContinuedBy(ByteBuffer bytes) {
+        return checkContinuity(bytes) != Continuity.OTHER_STREAM;
+    }
+
+    boolean hasGapBefore(ByteBuffer bytes) {
+        return checkContinuity(bytes) == Continuity.GAP;
+    }
+
+    private Continuity checkContinuity(ByteBuffer bytes) {
         if (layout == null) {
-            return true;
+            return Continuity.CONTINUOUS;
         }
         var comparedPids = new HashSet<Integer>();
         boolean areCountersContinued = true;
@@ -114,7 +128,7 @@ final class TransportStreamParser implements ContainerParser {
         for (int index = firstIndex; index + HEADER_BYTES < bytes.limit(); index += layout.totalBytes) {
             var packet = new TransportPacket(bytes, index);
             if (bytes.get(index) != SYNC_BYTE) {
-                return isTimeContinued;
+                return isTimeContinued ? Continuity.GAP : Continuity.OTHER_STREAM;
             }
             // The partial packet in the window has not been counted, so then the position of the sync bytes decides.
             int expectedCounter = window.position() == 0 ? getExpectedCounter(packet) : -1;
@@ -129,13 +143,16 @@ final class TransportStreamParser implements ContainerParser {
                     && packet.getDecodingTime() >= 0) {
                 long step = TransportPacket.subtractTimes(packet.getDecodingTime(), lastTime);
                 if (step < 0) {
-                    return false;
+                    return Continuity.OTHER_STREAM;
                 }
                 isTimeCompared = true;
                 isTimeContinued = step > 0 && step <= MAX_CONTINUOUS_TIME_STEP;
             }
         }
-        return areCountersContinued || isTimeContinued;
+        if (areCountersContinued && (isTimeContinued || !isTimeCompared)) {
+            return Continuity.CONTINUOUS;
+        }
+        return areCountersContinued || isTimeContinued ? Continuity.GAP : Continuity.OTHER_STREAM;
     }
 
     @Override

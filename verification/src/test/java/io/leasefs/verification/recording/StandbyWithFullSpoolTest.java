@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leasefs.cli.cluster.ClusterSettings;
 import io.leasefs.cli.cluster.LocalNode;
 import io.leasefs.testkit.Clips;
-import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.verification.acceptance.CommandResult;
 import io.leasefs.verification.acceptance.RunningCommand;
 import io.leasefs.verification.acceptance.TestCluster;
@@ -41,7 +40,6 @@ class StandbyWithFullSpoolTest {
     }
 
     @Test
-    @ExpectedFailure("a standby with a full spool cannot read its input, so it fences the recorder without a key frame")
     void standbyWithFullSpoolFencesNobodyWithoutKeyFrame() throws Exception {
         CommandResult result = runStandbyWithoutKeyFrame("/small/clip.ts", "1MiB");
         assertThat(result.exitCode()).as("%s", result).isZero();
