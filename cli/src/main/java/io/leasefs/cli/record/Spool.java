@@ -30,6 +30,7 @@ final class Spool {
     private static final int MIN_USABLE_DISK_BYTES = 64 << 20;
     private static final int MAX_RESERVE_BYTES = 64 << 20;
     private static final int MIN_USABLE_DISK_BYTES_WITH_RESERVE = 4 << 20;
+    private static final int MIN_USABLE_DISK_BYTES_FOR_REMAINDER = 1 << 20;
     private static final int INDEX_RETRY_DELAY_MILLIS = 100;
     private static final int SYNC_AGE_CALL_COUNT = 3;
 
@@ -348,10 +349,30 @@ final class Spool {
                         && directory.getUsableBytes() >= MIN_USABLE_DISK_BYTES)) {
             return null;
         }
+        if (segment.record.getIsRemainder() && directory.getUsableBytes() >= MIN_USABLE_DISK_BYTES_FOR_REMAINDER) {
+            // The next input is read beyond the other limits, and may continue the stream from its key frame.
+            return null;
+        }
         segment.fallbackCheckpoint = null;
         changeRecord(segment, record -> record.setCheckpoint(fallback));
+        if (segment.record.getIsRemainder()) {
+            moveStart(segment, fallback);
+        }
         trySaveIndex();
         return segment;
+    }
+
+    /** Lets {@link #releaseKeyFrameIfFull} move the start of a remainder to {@code fallback}, the end of the previous file. */
+    synchronized void setRemainderFallback(Segment segment, SpoolPosition fallback) {
+        segment.fallbackCheckpoint = fallback;
+        segment.acknowledgedGroupBytes =
+                fallback.getOffset() - segment.record.getCheckpoint().getOffset();
+    }
+
+    /** Makes a remainder a segment to upload. Its start is final then, because the uploader reads it without the lock. */
+    synchronized void promoteRemainder(Segment segment) {
+        segment.fallbackCheckpoint = null;
+        changeRecord(segment, SegmentRecord.Builder::clearIsRemainder);
     }
 
     /** Returns the offset of the checkpoint, whose input stays in the spool until the next acknowledgement. */

@@ -95,6 +95,14 @@ final class StreamSplitter {
                 addFlushTarget(restoredStream, offset);
             }
         }
+        SegmentRecord record = restoredStream.segment.record;
+        if (record.getIsRemainder()
+                && record.getPreviousEndOffset() > record.getCheckpoint().getOffset()
+                && record.getPreviousEndOffset() <= restoredStream.scanner.getOffset()) {
+            spool.setRemainderFallback(
+                    restoredStream.segment,
+                    restoredStream.scanner.createPosition(record.getPreviousEndOffset(), record.getCheckpoint()));
+        }
     }
 
     private void addFlushTarget(LiveStream live, long offset) {
@@ -364,7 +372,8 @@ final class StreamSplitter {
             spool.changeRecord(live.segment, SegmentRecord.Builder::clearRestartOffset);
         }
         if (live.segment.record.getIsRemainder()) {
-            spool.changeRecord(live.segment, record -> record.clearIsRemainder().setPeriodMillis(getCurrentPeriod()));
+            spool.changeRecord(live.segment, record -> record.setPeriodMillis(getCurrentPeriod()));
+            spool.promoteRemainder(live.segment);
         }
     }
 
@@ -457,7 +466,7 @@ final class StreamSplitter {
                 && !record.getFollowsGap()
                 && live.scanner.getBoundary()
                         > Math.max(record.getStart().getOffset(), record.getPreviousEndOffset())) {
-            spool.changeRecord(live.segment, SegmentRecord.Builder::clearIsRemainder);
+            spool.promoteRemainder(live.segment);
         }
     }
 

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.leasefs.testkit.Clips;
-import io.leasefs.testkit.ExpectedFailure;
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -65,7 +64,6 @@ class SmallSpoolDiskTest extends SimulatedRecorder {
     }
 
     @Test
-    @ExpectedFailure("the remainder of a stop keeps the acknowledged input since its key frame on a full disk")
     void releasesKeyFrameIfTheDiskFillsAfterAStop() throws Exception {
         diskBytes = 1L << 30;
         byte[] clip = startRecorderAndEncodeClip();
@@ -88,6 +86,8 @@ class SmallSpoolDiskTest extends SimulatedRecorder {
         }
 
         assertThat(spoolDirectory.getUsableBytes()).as("usable bytes").isGreaterThan(clip.length / 2);
+        finishRecording();
+        assertThat(filesById).hasSize(1);
     }
 
     private byte[] startRecorderAndEncodeClip() throws Exception {
