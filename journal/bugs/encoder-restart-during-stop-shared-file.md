@@ -8,5 +8,7 @@
 - **Cause:** `StreamSplitter.handleScanResults` skips a stream start once `isStopped` is set, and `startSegment` does not split a
   remainder during the next recorder's scan. `promoteRemainder` and `continueStream` then make the whole remainder one segment,
   with the old `stream_start_offset`.
-- **Open:** No fix was tried. Suggestion: in `restoreStream`, promote the remainder and split it at a stream start.
-- **Test:** `EncoderRestartDuringStopTest.startsFileAtEncoderRestartDuringStop` is an expected failure. It covers MP4 on the same pipe.
+- **Fix:** The next recorder's scan splits a remainder at each stream start. The part before it is uploaded if it has a complete fragment or
+  cluster, and its torn end is discarded and reported. The last stream stays a remainder.
+- **Cost:** None.
+- **Test:** `EncoderRestartDuringStopTest`, for the same pipe and for a drain.

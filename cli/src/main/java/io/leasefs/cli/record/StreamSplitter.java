@@ -460,19 +460,27 @@ final class StreamSplitter {
 
     /** Makes a restored remainder a segment to upload if it has a boundary beyond its start and the previous file's end. */
     private void promoteRemainder(LiveStream live) {
+        promoteRemainder(live, live.scanner.getBoundary());
+    }
+
+    private void promoteRemainder(LiveStream live, long boundary) {
         SegmentRecord record = live.segment.record;
         if (live.isRestored
                 && record.getIsRemainder()
                 && !record.getFollowsGap()
-                && live.scanner.getBoundary()
-                        > Math.max(record.getStart().getOffset(), record.getPreviousEndOffset())) {
+                && boundary > Math.max(record.getStart().getOffset(), record.getPreviousEndOffset())) {
             spool.promoteRemainder(live.segment);
         }
     }
 
     private void startSegment(LiveStream live, EntryPoint entryPoint) {
-        if (live.segment.record.getIsRemainder()) {
-            return;
+        SegmentRecord record = live.segment.record;
+        if (record.getIsRemainder()) {
+            // Only a restart scans a remainder. Its last stream stays a remainder, which the next input may continue.
+            if (!entryPoint.isStreamStart() || record.getFollowsGap()) {
+                return;
+            }
+            promoteRemainder(live, entryPoint.previousEndOffset());
         }
         if (entryPoint.previousEndOffset() < entryPoint.offset()) {
             System.err.printf(
@@ -480,9 +488,15 @@ final class StreamSplitter {
                     entryPoint.offset() - entryPoint.previousEndOffset());
         }
         SpoolPosition start = SegmentScanner.convertToPosition(entryPoint);
-        long streamStartOffset =
-                entryPoint.isStreamStart() ? entryPoint.offset() : live.segment.record.getStreamStartOffset();
-        live.segment = spool.splitLiveSegment(live.segment, entryPoint, createRecord(start, streamStartOffset));
+        long streamStartOffset = entryPoint.isStreamStart() ? entryPoint.offset() : record.getStreamStartOffset();
+        SegmentRecord.Builder successor = createRecord(start, streamStartOffset);
+        if (record.getIsRemainder()) {
+            successor.setIsRemainder(true);
+            if (record.hasRestartOffset()) {
+                successor.setRestartOffset(record.getRestartOffset());
+            }
+        }
+        live.segment = spool.splitLiveSegment(live.segment, entryPoint, successor);
         live.lastEntryPoint = start;
         live.lastTargetOffset = start.getOffset();
     }

@@ -6,14 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.leasefs.testkit.Clips;
-import io.leasefs.testkit.ExpectedFailure;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One read has a key frame, the end of its stream, and the header and first fragment of the next encoder's stream. */
 class EncoderRestartDuringStopTest extends SimulatedRecorder {
     @Test
-    @ExpectedFailure("an encoder restart in the remainder of a stop starts no file")
     void startsFileAtEncoderRestartDuringStop() throws Exception {
         checkEncoderRestart(true);
     }
@@ -21,6 +23,30 @@ class EncoderRestartDuringStopTest extends SimulatedRecorder {
     @Test
     void startsFileAtEncoderRestartWithoutStop() throws Exception {
         checkEncoderRestart(false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100})
+    void drainsEachStreamOfRemainderToItsOwnFile(int missingByteCount) throws Exception {
+        byte[] clip = Clips.encodeClip(3, H264_AND_AAC + FRAGMENTED_MP4);
+        ByteString firstStream = ByteString.copyFrom(clip, 0, Clips.findFragment(clip, 2) - missingByteCount);
+        ByteString secondStream = ByteString.copyFrom(clip, 0, Clips.findFragment(clip, 1));
+        splitter.addBytes(secondStream.asReadOnlyByteBuffer());
+        splitter.requestStop();
+        splitter.addBytes(
+                firstStream.substring(secondStream.size()).concat(secondStream).asReadOnlyByteBuffer());
+        finishRecording();
+
+        for (int drainIndex = 0; drainIndex < 2; drainIndex++) {
+            restartRecorder();
+            splitter.suspendInput();
+            uploadSpool();
+        }
+
+        List<String> expectedFrames = new ArrayList<>(decodeFrames(missingByteCount == 0 ? firstStream : secondStream));
+        expectedFrames.addAll(decodeFrames(secondStream));
+        assertThat(filesById).hasSize(missingByteCount == 0 ? 3 : 2);
+        assertThat(decodeAllFiles()).isEqualTo(expectedFrames);
     }
 
     private void checkEncoderRestart(boolean isStopRequested) throws Exception {
