@@ -7,7 +7,7 @@
 - **Cause:** `FragmentedMp4Parser.isTruncated` requires `isFragmented`, which is set at the end of `moov`.
   [The fix for a crash](crash-left-partial-mp4-header.md) covers only a restored stream that the input does not continue, and
   `StreamSplitter.examineNewInput` takes this input for a continuation because the header is empty.
-- **Open:** No fix was tried. Suggestion: count a cut inside a `moov` that precedes all media data as truncated, and look for a new
-  stream's start before continuing an incomplete header.
-- **Test:** `TruncatedMp4HeaderTest` has three expected failures: the end of the input, an encoder restart, and MPEG-TS after a crash.
-  They use a spool.
+- **Fix:** MP4 without a boundary also counts as truncated if it ends before the box after `ftyp`, or inside its first `moov`. The end of the input
+  and the start of another stream then discard it. A `moov` box after the media data follows a boundary, so such a file keeps every byte.
+- **Cost:** Status lines that directly follow the partial `moov` box are discarded with it, as after a partial fragment.
+- **Test:** `TruncatedMp4HeaderTest`: the end of the input, an encoder restart, and MPEG-TS after a crash.

@@ -449,7 +449,7 @@ final class StreamSplitter {
 
     private static long getStreamEndOffset(LiveStream live, boolean isComplete) {
         SegmentRecord record = live.segment.record;
-        // A stop cuts a remainder at any offset, and MP4 counts as truncated only after its header.
+        // A stop cuts a remainder at any offset, and a crash can leave a header without frames.
         boolean isCut = live.scanner.isTruncated()
                 || record.getIsRemainder()
                 || (live.isRestored

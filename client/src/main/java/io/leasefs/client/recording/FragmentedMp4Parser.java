@@ -96,7 +96,12 @@ final class FragmentedMp4Parser extends ElementParser {
 
     @Override
     public boolean isTruncated() {
-        return isFragmented && !isSearching() && (isInsideElement() || isMediaDataExpected);
+        return !isSearching() && (isFragmented ? isInsideElement() || isMediaDataExpected : isInsideStreamHeader());
+    }
+
+    /** Returns whether the stream has no boundary, and ends before the box after {@code ftyp} or inside its first {@code moov}. */
+    private boolean isInsideStreamHeader() {
+        return !hasMovie && results.getBoundary() <= startOffset && (boxType.equals("ftyp") || boxType.equals("moov"));
     }
 
     @Override
