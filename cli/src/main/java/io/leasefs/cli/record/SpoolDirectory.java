@@ -95,8 +95,15 @@ class SpoolDirectory implements Closeable {
         return path;
     }
 
+    /** Returns {@link Long#MAX_VALUE} if {@code statvfs} fails or reports no size. A failed write then shows a full disk. */
     long getUsableBytes() {
-        return path.toFile().getUsableSpace();
+        File file = path.toFile();
+        long usableBytes = file.getUsableSpace();
+        if (usableBytes > 0) {
+            return usableBytes;
+        }
+        // File reports a failure as 0 bytes, and only the first call may have failed.
+        return file.getTotalSpace() == 0 ? Long.MAX_VALUE : file.getUsableSpace();
     }
 
     /** Returns no bytes if the file does not exist. */
