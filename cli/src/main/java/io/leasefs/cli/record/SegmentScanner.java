@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,7 @@ final class SegmentScanner implements SplitListener {
     private final Map<Long, ByteString> replacementsByOffset = new LinkedHashMap<>();
     private final Map<Long, ByteString> splitReplacementsByOffset = new LinkedHashMap<>();
     private final Set<Warning> warnings = EnumSet.noneOf(Warning.class);
+    private final Set<Long> requiredSplitOffsets = new HashSet<>();
     private final FrameGapDetector gapDetector = new FrameGapDetector();
     private final long startOffset;
     private long offset;
@@ -139,6 +141,11 @@ final class SegmentScanner implements SplitListener {
         return result;
     }
 
+    /** Returns whether a file must start at {@code entryPoint}. Only the first call for an entry point tells. */
+    boolean takeRequiredSplit(EntryPoint entryPoint) {
+        return requiredSplitOffsets.remove(entryPoint.offset()) || entryPoint.isStreamStart();
+    }
+
     Set<Warning> drainWarnings() {
         Set<Warning> result = Set.copyOf(warnings);
         warnings.clear();
@@ -228,6 +235,11 @@ final class SegmentScanner implements SplitListener {
         entryPoints.add(entryPoint.shiftOffsets(streamStartOffset));
         previousGroupElementCount = groupElementCount;
         groupElementCount = 0;
+    }
+
+    @Override
+    public void requireSplit(long streamOffset) {
+        requiredSplitOffsets.add(streamStartOffset + streamOffset);
     }
 
     @Override

@@ -404,7 +404,7 @@ final class StreamSplitter {
                 continue;
             }
             isStopped = stopDeadlineMillis != Long.MAX_VALUE;
-            if (entryPoint.isStreamStart() || isStopped || isRollOverDue(live)) {
+            if (live.scanner.takeRequiredSplit(entryPoint) || isStopped || isRollOverDue(live)) {
                 startSegment(live, entryPoint);
             }
         }

@@ -93,6 +93,11 @@ abstract class ElementParser implements ContainerParser {
         lastEightBytes = -1;
     }
 
+    /** Makes the last eight consumed bytes part of the search, so that a signature can begin among them. */
+    final void setSearchedBytes(long lastBytes) {
+        lastEightBytes = lastBytes;
+    }
+
     final long getOffset() {
         return offset;
     }

@@ -31,6 +31,12 @@ final class FragmentedMp4Parser extends ElementParser {
     /** Players reject a file that ends before its first video frame, so the first boundary waits for it this long. */
     private static final int MAX_FRAGMENT_COUNT_BEFORE_VIDEO = 8;
 
+    /** Read as a box size, text is at least this large, even if it starts with a tab or a line break. */
+    private static final long MIN_TEXT_BOX_BYTES = 0x08000000;
+
+    /** Text in a stream's header has no boundary within this distance, so that none falls inside the next box header. */
+    private static final int MAX_HEADER_TEXT_BYTES = 64 << 10;
+
     private Mp4Movie movie = Mp4Movie.UNKNOWN;
     private ByteString fileType = ByteString.EMPTY;
     private String boxType = "";
@@ -53,6 +59,12 @@ final class FragmentedMp4Parser extends ElementParser {
 
     /** The last box has the size 0, which extends it to the end of the stream. */
     private boolean isLastBox;
+
+    /** The last {@code ftyp} box is followed by no {@code moof} or {@code mdat} box yet, and by no missing bytes. */
+    private boolean isBeforeMediaData;
+
+    /** The offset of the last text between {@code ftyp} and the first fragment, or -1. It is reset at that fragment. */
+    private long headerTextOffset = -1;
 
     private long movieEndOffset;
 
@@ -81,6 +93,7 @@ final class FragmentedMp4Parser extends ElementParser {
     public void resumeAtBoundary(long boundary) {
         // A header that ends with a moof box still expects its mdat box.
         super.resumeAtBoundary(boundary);
+        isBeforeMediaData = false;
         dataEndOffset = 0;
     }
 
@@ -91,7 +104,8 @@ final class FragmentedMp4Parser extends ElementParser {
 
     @Override
     public ContainerFormat getFormat() {
-        return isSearching() ? ContainerFormat.UNSTRUCTURED : ContainerFormat.FRAGMENTED_MP4;
+        boolean isInHeaderText = headerTextOffset >= 0 && getOffset() - headerTextOffset <= MAX_HEADER_TEXT_BYTES;
+        return isSearching() && !isInHeaderText ? ContainerFormat.UNSTRUCTURED : ContainerFormat.FRAGMENTED_MP4;
     }
 
     @Override
@@ -114,6 +128,14 @@ final class FragmentedMp4Parser extends ElementParser {
         boxOffset = getOffset() - box.getHeaderBytes();
         isFragmented |= boxType.equals("moof");
         boolean isMediaData = boxType.equals("mdat");
+        isBeforeMediaData &= !isMediaData && !boxType.equals("moof");
+        if (isBeforeMediaData && headerBytes.limit() == Mp4Box.HEADER_BYTES && box.getSize() >= MIN_TEXT_BOX_BYTES) {
+            headerTextOffset = boxOffset;
+            skipInvalidElement();
+            // Short text is followed by the first bytes of the next box.
+            setSearchedBytes(headerBytes.getLong(0));
+            return;
+        }
         isLastBox = isMediaData && box.getSize() == 0 && isMediaDataExpected && dataEndOffset > getOffset();
         long boxBytes = isLastBox ? dataEndOffset - boxOffset : box.getSize();
         long confirmedOffset = Math.max(results.getBoundary(), isMediaData ? dataEndOffset : 0);
@@ -191,6 +213,8 @@ final class FragmentedMp4Parser extends ElementParser {
         fileStartOffset = hasMovie || hasFragment ? boxOffset : startOffset;
         fileType = results.hasListener() ? fileTypeBox : ByteString.EMPTY;
         hasFragment = false;
+        isBeforeMediaData = true;
+        headerTextOffset = -1;
         endTimesByTrackId.clear();
         recoveryFrameCount = 0;
         isMediaDataExpected = false;
@@ -209,7 +233,17 @@ final class FragmentedMp4Parser extends ElementParser {
         awaitedFragmentCount = movie.videoTrackId() == 0 ? 0 : MAX_FRAGMENT_COUNT_BEFORE_VIDEO;
     }
 
+    /** A player stops at text in a header, so the first fragment starts another file, whose header lacks it. */
+    private void splitAfterHeaderText() {
+        if (headerTextOffset >= 0 && !movie.emptyMovie().isEmpty() && results.getBoundary() <= boxOffset) {
+            results.addRequiredEntryPoint(new EntryPoint(boxOffset, createHeader(ByteString.EMPTY), false));
+            movieEndOffset = boxOffset;
+        }
+        headerTextOffset = -1;
+    }
+
     private void parseFragment(Mp4Box box) {
+        splitAfterHeaderText();
         boolean isFirstOfFragment = !isMediaDataExpected;
         hasFragment = true;
         keySampleOffset = -1;

@@ -168,6 +168,14 @@ final class ScanResults {
         }
     }
 
+    /** See {@link SplitListener#requireSplit}. */
+    void addRequiredEntryPoint(EntryPoint entryPoint) {
+        if (listener != null) {
+            listener.requireSplit(entryPoint.offset());
+            addEntryPoint(entryPoint);
+        }
+    }
+
     void addEntryPoint(EntryPoint entryPoint) {
         if (listener != null && entryPoint.offset() >= boundary) {
             if (overlapFinder == null) {

@@ -16,6 +16,9 @@ public interface SplitListener {
 
     void addEntryPoint(EntryPoint entryPoint);
 
+    /** Precedes the entry point at {@code offset} if the frames after it do not play in a file with the bytes before it. */
+    default void requireSplit(long offset) {}
+
     /**
      * Returns whether two files may overlap, so that each frame plays in one of them. An entry point is then reported before the
      * boundary passes its {@link EntryPoint#previousEndOffset}, which can be many frames after its key frame.

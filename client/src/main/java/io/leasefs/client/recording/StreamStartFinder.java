@@ -22,8 +22,11 @@ final class StreamStartFinder {
     private static final int MIN_FTYP_BYTES = 16;
     private static final int FREE = 0x66726565;
 
-    /** The parser must take their first eight bytes for an invalid box header. */
-    private static final Pattern TEXT_LINES = Pattern.compile("(?:[^\\x00-\\x1f][^\\x00]{6,}\\n)?");
+    /** The parser must not take its first bytes for the size of a box. */
+    private static final Pattern TEXT = Pattern.compile("(?:[^\\x00-\\x07][^\\x00]*)?");
+
+    /** This much text after {@code ftyp} completes the signature, which has no space for more. */
+    private static final int MAX_TEXT_BYTES = 256;
 
     /** The first three bytes of a packet that starts the program association table, or the service description table. */
     private static final int PAT_START = 0x474000;
@@ -108,10 +111,11 @@ final class StreamStartFinder {
             int fileTypeBytes = bytes.getInt(0);
             int gapBytes = bytes.limit() - Mp4Box.HEADER_BYTES - fileTypeBytes;
             // An encoder writes these boxes separately, so its status lines can come between them.
-            return gapBytes >= 0
-                    && (lastFourBytes == FragmentedMp4Parser.MOOV || lastFourBytes == FREE)
-                    && TEXT_LINES
-                            .matcher(ISO_8859_1.decode(bytes.slice(fileTypeBytes, gapBytes)))
+            int textBytes = lastFourBytes == FragmentedMp4Parser.MOOV || lastFourBytes == FREE
+                    ? gapBytes
+                    : bytes.limit() - fileTypeBytes == MAX_TEXT_BYTES ? MAX_TEXT_BYTES : -1;
+            return textBytes >= 0
+                    && TEXT.matcher(ISO_8859_1.decode(bytes.slice(fileTypeBytes, textBytes)))
                             .matches();
         }
         int sizeBytes = MatroskaParser.getVarintBytes(bytes, Integer.BYTES);

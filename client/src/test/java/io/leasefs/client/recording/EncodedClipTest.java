@@ -242,15 +242,14 @@ class EncodedClipTest {
 
     @Test
     void findsStreamWithTextBeforeAndAfterItsFileType() throws Exception {
-        for (byte[] file : splitClipWithTextInItsHeader().subList(2, 4)) {
+        for (byte[] file : splitClipWithTextInItsHeader().subList(3, 5)) {
             assertThat(decodeFrames(file)).hasSize(25);
         }
     }
 
     @Test
-    @ExpectedFailure("garbage inside a stream is stored unchanged")
     void decodesFileWithTextInItsHeader() throws Exception {
-        byte[] file = splitClipWithTextInItsHeader().get(1);
+        byte[] file = splitClipWithTextInItsHeader().get(2);
 
         assertThatCode(() -> assertThat(decodeFrames(file)).hasSize(25)).doesNotThrowAnyException();
     }
@@ -265,11 +264,10 @@ class EncodedClipTest {
     }
 
     @Test
-    @ExpectedFailure("the search for the next box starts 8 bytes after the last one")
     void findsStreamWithShortTextInItsHeader() throws Exception {
         stream.scanInPieces(encodeClipWithTextInItsHeader("ok\n"), 11);
 
-        assertThat(stream.splitAtEntryPoints()).hasSize(4);
+        assertThat(stream.splitAtEntryPoints()).hasSize(5);
     }
 
     private static byte[] encodeClipWithTextInItsHeader(String text) throws Exception {
@@ -286,7 +284,8 @@ class EncodedClipTest {
         stream.scanInPieces(encodeClipWithTextInItsHeader("Redistribute latency...\nNew clock: GstSystemClock\n"), 11);
 
         List<byte[]> files = stream.splitAtEntryPoints();
-        assertThat(files).hasSize(4);
+        // The first status line, the header with its text, and three groups of pictures.
+        assertThat(files).hasSize(5);
         assertThat(files.getFirst()).asString(UTF_8).isEqualTo("Setting pipeline to PLAYING ...\n");
         return files;
     }
