@@ -19,7 +19,7 @@ final class IndexFiles {
     private static final long ALL_OFFSETS = Long.MAX_VALUE;
 
     private static final long MAGIC = 0x4C465353504F4F4CL;
-    private static final int VERSION = 2;
+    private static final int VERSION = 3;
     private static final int PREAMBLE_BYTES = Long.BYTES + 2 * Integer.BYTES;
 
     /** The files are this much longer than their content when they grow, as a reserve for a full disk. */
@@ -107,12 +107,12 @@ final class IndexFiles {
             return Optional.empty();
         }
         int version = bytes.getInt();
-        if (version != 1 && version != VERSION) {
-            throw new IOException("%s has format version %d, expected 1 or %d"
+        if (version < 1 || version > VERSION) {
+            throw new IOException("%s has format version %d, expected 1 to %d"
                     .formatted(directory.getPath().resolve(name), version, VERSION));
         }
         int checksum = bytes.getInt();
-        if (version == VERSION) {
+        if (version > 1) {
             long bodyBytes = Integer.toUnsignedLong(bytes.getInt(PREAMBLE_BYTES));
             bytes.limit((int) Math.min(bytes.limit(), PREAMBLE_BYTES + Integer.BYTES + bodyBytes));
         }
@@ -120,7 +120,7 @@ final class IndexFiles {
             return Optional.empty();
         }
         return Optional.of(
-                version == VERSION
+                version > 1
                         ? SpoolIndex.parseFrom(bytes.position(PREAMBLE_BYTES + Integer.BYTES))
                         : SpoolIndex.parseFrom(bytes).toBuilder()
                                 .setUnverifiedEndOffset(ALL_OFFSETS)

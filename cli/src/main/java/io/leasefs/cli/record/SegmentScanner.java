@@ -40,6 +40,7 @@ final class SegmentScanner implements SplitListener {
     private long verificationStartOffset = Long.MAX_VALUE;
     private int verifiedIdBytes;
     private boolean isRefuted;
+    private boolean hasLeadingFrames;
     private long groupElementCount;
     private long previousGroupElementCount;
     private long gapStreamOffset;
@@ -54,6 +55,10 @@ final class SegmentScanner implements SplitListener {
             scanner.resumeAtBoundary(offset - streamStartOffset);
             entryPoints.clear();
             warnings.clear();
+        }
+        hasLeadingFrames = segment.getHasLeadingFrames();
+        if (hasLeadingFrames) {
+            scanner.predictLeadingFrames();
         }
         if (segment.getFollowsGap()) {
             scanner.skipToNextBoundary();
@@ -207,6 +212,11 @@ final class SegmentScanner implements SplitListener {
         return Math.max(groupElementCount, previousGroupElementCount) > ELEMENTS_PER_FRAGMENT;
     }
 
+    /** Returns whether the last stream has had leading frames, also before the checkpoint. */
+    boolean hasLeadingFrames() {
+        return hasLeadingFrames;
+    }
+
     ContainerFormat getFormat() {
         return scanner.getFormat();
     }
@@ -235,6 +245,12 @@ final class SegmentScanner implements SplitListener {
         entryPoints.add(entryPoint.shiftOffsets(streamStartOffset));
         previousGroupElementCount = groupElementCount;
         groupElementCount = 0;
+        hasLeadingFrames &= !entryPoint.isStreamStart();
+    }
+
+    @Override
+    public void addLeadingFrame() {
+        hasLeadingFrames = true;
     }
 
     @Override

@@ -408,6 +408,9 @@ final class StreamSplitter {
                 startSegment(live, entryPoint);
             }
         }
+        if (live.scanner.hasLeadingFrames() && !live.segment.record.getHasLeadingFrames()) {
+            spool.changeRecord(live.segment, record -> record.setHasLeadingFrames(true));
+        }
     }
 
     private static String describeWarning(Warning warning) {
@@ -502,7 +505,9 @@ final class StreamSplitter {
     }
 
     private SegmentRecord.Builder createRecord(SpoolPosition start, long streamStartOffset) {
+        boolean continuesStream = start.getOffset() != streamStartOffset;
         return SegmentRecord.newBuilder()
+                .setHasLeadingFrames(continuesStream && stream != null && stream.scanner.hasLeadingFrames())
                 .setPeriodMillis(getCurrentPeriod())
                 .setStart(start)
                 .setStreamStartOffset(streamStartOffset)

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.leasefs.testkit.Clips;
-import io.leasefs.testkit.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -168,7 +167,6 @@ class OverlappingFilesTest extends SimulatedRecorder {
 
     /** The first stop is at the IDR frame 100, and the second one at the next key frame, which has leading frames. */
     @Test
-    @ExpectedFailure("a restart at an IDR frame forgets that the stream has open groups of pictures")
     void playsEveryFrameAfterRestartAtIdrFrame() throws Exception {
         checkStopsInOpenGroups(true);
     }

@@ -270,6 +270,23 @@ class SpoolFaultTest extends SimulatedRecorder {
         assertThat(decodeAllFiles()).isEqualTo(decodeFrames(clip));
     }
 
+    /** Without leading frames, versions 2 and 3 differ only in the version field, which the checksum does not cover. */
+    @Test
+    void continuesSpoolOfVersion2() throws Exception {
+        byte[] input = CONTENT.generateBytes(0, 2000);
+        splitter.addBytes(ByteBuffer.wrap(input, 0, 1000));
+        for (String name : new String[] {"spool/index", "spool/index.copy"}) {
+            byte[] index = Files.readAllBytes(directory.resolve(name));
+            index[11] = 2;
+            Files.write(directory.resolve(name), index);
+        }
+        restartRecorder();
+        splitter.addBytes(ByteBuffer.wrap(input, 1000, 1000));
+        finishRecording();
+
+        assertThat(filesById.values()).containsExactly(ByteString.copyFrom(input));
+    }
+
     @Test
     void refusesIndexOfAnotherVersionOrWithoutIntactCopy() throws IOException {
         byte[] index = Files.readAllBytes(directory.resolve("spool/index"));
@@ -278,10 +295,10 @@ class SpoolFaultTest extends SimulatedRecorder {
         assertThat(new IndexFiles(spoolDirectory).readIndex()).isPresent();
         Files.write(directory.resolve("spool/index.copy"), index);
         assertThatThrownBy(new IndexFiles(spoolDirectory)::readIndex).hasMessageContaining("CRC32C");
-        index[11] = 3;
+        index[11] = 4;
         Files.write(directory.resolve("spool/index"), index);
         assertThatThrownBy(new IndexFiles(spoolDirectory)::readIndex)
-                .hasMessageContaining("format version 3, expected 1 or 2");
+                .hasMessageContaining("format version 4, expected 1 to 3");
     }
 
     private void recordUntilComplete(byte[] input) throws Exception {

@@ -189,6 +189,11 @@ public final class BoundaryScanner {
         results.dropKeyFrames();
     }
 
+    /** Declares that an earlier scanner of the stream has {@linkplain SplitListener#addLeadingFrame reported a leading frame}. */
+    public void predictLeadingFrames() {
+        results.predictLeadingFrames();
+    }
+
     /** Declares that bytes are missing before the next ones, which may therefore start inside a packet or element. */
     public void skipToNextBoundary() {
         if (parser instanceof ElementParser elementParser) {

@@ -65,7 +65,7 @@ final class OverlapFinder {
         if (watchedFrameCount > 0) {
             watchedFrameCount--;
             if (presentationTime < watchedKeyFrame.time) {
-                hasLeadingFrames = true;
+                addLeadingFrame();
                 listener.addWarning(Warning.DEPENDENT_KEY_FRAME, watchedKeyFrame.offset);
             }
         }
@@ -82,13 +82,22 @@ final class OverlapFinder {
             }
             if (isReordered && presentationTime < keyFrame.time) {
                 keyFrame.needsOverlap = true;
-                hasLeadingFrames = true;
+                addLeadingFrame();
             } else if (!isReordered && --keyFrame.remainingFrameCount == 0) {
                 keyFrame.overlapEndOffset = offset;
                 endsOverlap |= keyFrame.needsOverlap;
             }
         }
         return endsOverlap;
+    }
+
+    private void addLeadingFrame() {
+        predictLeadingFrames();
+        listener.addLeadingFrame();
+    }
+
+    void predictLeadingFrames() {
+        hasLeadingFrames = true;
     }
 
     /** Declares that the last frame is a key frame, and that its entry point would be {@code offset}. */

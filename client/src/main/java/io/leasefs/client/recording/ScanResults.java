@@ -77,6 +77,12 @@ final class ScanResults {
         }
     }
 
+    void predictLeadingFrames() {
+        if (overlapFinder != null) {
+            overlapFinder.predictLeadingFrames();
+        }
+    }
+
     /** See {@link OverlapFinder#dropKeyFrames}. */
     void dropKeyFrames() {
         if (overlapFinder != null) {

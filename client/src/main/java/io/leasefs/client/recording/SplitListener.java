@@ -30,6 +30,9 @@ public interface SplitListener {
     /** Reports a frame of the first video stream, in decoding order, if the listener {@linkplain #allowsOverlap allows an overlap}. */
     default void addVideoFrame(long presentationTime) {}
 
+    /** Reports that the last video frame is presented before the key frame that precedes it. */
+    default void addLeadingFrame() {}
+
     default void addWarning(Warning warning, long offset) {}
 
     /**
