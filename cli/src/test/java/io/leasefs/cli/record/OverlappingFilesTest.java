@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.leasefs.testkit.Clips;
+import io.leasefs.testkit.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -163,6 +164,30 @@ class OverlappingFilesTest extends SimulatedRecorder {
         if (restart == Restart.OTHER_ENCODER) {
             assertThat(filesById.remove(lastFileId)).hasSize(nextClip.length);
         }
+    }
+
+    /** x264 counts {@code frame_num} modulo 16, so it is 0 at each recovery point. */
+    @Test
+    @ExpectedFailure("ffmpeg decodes one refresh period wrongly in a file that starts at a frame_num of 0")
+    void playsEveryFrameOfIntraRefreshAtFrameNumberZero() throws Exception {
+        checkRollOversWithIntraRefresh(32);
+    }
+
+    @Test
+    void playsEveryFrameOfIntraRefreshAtOtherFrameNumbers() throws Exception {
+        checkRollOversWithIntraRefresh(33);
+    }
+
+    private void checkRollOversWithIntraRefresh(int refreshFrameCount) throws Exception {
+        String options = INTRA_REFRESH.replace("keyint=25", "keyint=" + refreshFrameCount) + 0 + MPEG_TS;
+        byte[] clip = Clips.encodeClip(CLIP_SECONDS, options);
+        for (int step = 0; step < STEP_COUNT; step++) {
+            addStep(clip, step);
+            uploadSpool();
+        }
+        finishRecording();
+
+        checkEveryFramePlays(clip);
     }
 
     /** The first stop is at the IDR frame 100, and the second one at the next key frame, which has leading frames. */
