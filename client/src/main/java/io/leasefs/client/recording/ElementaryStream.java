@@ -33,6 +33,8 @@ final class ElementaryStream {
      */
     private static final int MAX_UNIT_COUNT_PER_FRAME = 1024;
 
+    final int pid;
+
     /** The candidates from this offset on depend on the next packet of this stream. */
     long refutableOffset;
 
@@ -60,6 +62,10 @@ final class ElementaryStream {
     private boolean isSection;
     private boolean hasUnitStart;
     private boolean isRandomAccessPoint;
+
+    ElementaryStream(int pid) {
+        this.pid = pid;
+    }
 
     Event addPacket(TransportPacket packet, long offset) {
         boolean isFirstPacket = lastPacketOffset < 0;

@@ -36,6 +36,7 @@ final class KeyFrameFinder {
     private final ByteBuffer framePrefix;
     private final Map<Codec, Map<Integer, ByteString>> parameterSetsByCodec = new EnumMap<>(Codec.class);
     private @Nullable Frame frame;
+    private @Nullable Frame lastKeyFrame;
     private boolean isFrameStartRefuted;
     private boolean hasMarkedKeyFrames;
 
@@ -135,6 +136,13 @@ final class KeyFrameFinder {
             if (frame.hasTime && !isGroupClosed) {
                 results.expectOverlap(frame.offset, recoveryFrameCount);
             }
+            if (lastKeyFrame != null
+                    && (lastKeyFrame.pid != frame.pid || lastKeyFrame.codec != frame.codec)
+                    && tables.isRemoved(lastKeyFrame.pid, lastKeyFrame.codec)) {
+                // A player selects its streams and decoders from the first tables of a file.
+                results.requireSplitFrom(frame.offset);
+            }
+            lastKeyFrame = frame;
             results.addKeyFrame(frame.offset, header, !isFrameStartRefuted);
         }
         frame = null;

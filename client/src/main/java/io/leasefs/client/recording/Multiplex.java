@@ -59,7 +59,7 @@ final class Multiplex {
 
     private final ArrayDeque<Long> candidates = new ArrayDeque<>();
 
-    /** The first video stream, or without one the first stream. */
+    /** The first video stream, or without one the first stream. One that the tables have removed yields to any other. */
     private @Nullable ElementaryStream primaryStream;
 
     private int primaryFrameCountSinceBoundary;
@@ -145,7 +145,7 @@ final class Multiplex {
 
     private void addStreamPacket(TransportPacket packet, PacketLayout layout, long startOffset) {
         long endOffset = startOffset + layout.totalBytes;
-        ElementaryStream stream = streams.computeIfAbsent(packet.getPid(), pid -> new ElementaryStream());
+        ElementaryStream stream = streams.computeIfAbsent(packet.getPid(), ElementaryStream::new);
         if (packet.isUnitStart()) {
             stream.setCodec(tables.getCodec(packet.getPid()));
         }
@@ -200,7 +200,11 @@ final class Multiplex {
             stream.frameCountInWindow = 0;
             stream.windowOffset = frameOffset;
         }
-        if (primaryStream == null || (stream.isVideo() && !primaryStream.isVideo())) {
+        if (primaryStream != null && isRemoved(primaryStream) && !isRemoved(stream)) {
+            primaryStream = null;
+            keyFrameFinder.endFrame();
+        }
+        if (primaryStream == null || (stream.isVideo() && !primaryStream.isVideo() && !isRemoved(stream))) {
             primaryStream = stream;
         }
         if (stream.equals(primaryStream)) {
@@ -219,8 +223,9 @@ final class Multiplex {
     private void closePausedStreams(long pauseOffset) {
         for (Iterator<ElementaryStream> iterator = openStreams.iterator(); iterator.hasNext(); ) {
             ElementaryStream stream = iterator.next();
+            boolean mayHaveEnded = (!stream.hasPartialUnit() && stream.hasFrameEndHint()) || isRemoved(stream);
             // A stream that stays open can refute all later candidates, so the streams after it do not matter.
-            if (stream.refutableOffset > pauseOffset || stream.hasPartialUnit() || !stream.hasFrameEndHint()) {
+            if (stream.refutableOffset > pauseOffset || !mayHaveEnded) {
                 return;
             }
             iterator.remove();
@@ -228,6 +233,10 @@ final class Multiplex {
                 keyFrameFinder.endFrame();
             }
         }
+    }
+
+    private boolean isRemoved(ElementaryStream stream) {
+        return tables.isRemoved(stream.pid, stream.getCodec());
     }
 
     private void closeStoppedStreams(long windowOffset) {

@@ -23,6 +23,7 @@ final class ScanResults {
     private int skippedKeyFrameCount;
     private long lastKeyFrameOffset = -1;
     private long frameCount;
+    private long minRequiredSplitOffset = Long.MAX_VALUE;
 
     ScanResults(@Nullable SplitListener listener) {
         this.listener = listener;
@@ -143,6 +144,7 @@ final class ScanResults {
     /** The boundary may have passed {@code offset} by a part of the signature. */
     void addStreamStart(long offset, long previousEndOffset) {
         dropKeyFrames();
+        minRequiredSplitOffset = Long.MAX_VALUE;
         if (listener != null && offset > lastStreamStartOffset) {
             listener.addEntryPoint(new EntryPoint(offset, ByteString.EMPTY, true, previousEndOffset, null));
         }
@@ -182,8 +184,17 @@ final class ScanResults {
         }
     }
 
+    /** Requires a split at the first entry point at or after {@code offset}. */
+    void requireSplitFrom(long offset) {
+        minRequiredSplitOffset = Math.min(minRequiredSplitOffset, offset);
+    }
+
     void addEntryPoint(EntryPoint entryPoint) {
         if (listener != null && entryPoint.offset() >= boundary) {
+            if (entryPoint.offset() >= minRequiredSplitOffset) {
+                minRequiredSplitOffset = Long.MAX_VALUE;
+                listener.requireSplit(entryPoint.offset());
+            }
             if (overlapFinder == null) {
                 listener.addEntryPoint(entryPoint);
             } else {

@@ -16,6 +16,7 @@ final class ScannedStream implements SplitListener {
     final BoundaryScanner scanner = new BoundaryScanner(this);
     final List<Long> boundaries = new ArrayList<>();
     final List<EntryPoint> entryPoints = new ArrayList<>();
+    final List<Long> requiredSplitOffsets = new ArrayList<>();
 
     final List<Warning> warnings = new ArrayList<>();
 
@@ -28,6 +29,11 @@ final class ScannedStream implements SplitListener {
                         + (entryPoint.isStreamStart() ? BoundaryScanner.MAX_STREAM_SIGNATURE_BYTES : 0))
                 .isGreaterThanOrEqualTo(scanner.getBoundary());
         entryPoints.add(entryPoint);
+    }
+
+    @Override
+    public void requireSplit(long offset) {
+        requiredSplitOffsets.add(offset);
     }
 
     @Override
