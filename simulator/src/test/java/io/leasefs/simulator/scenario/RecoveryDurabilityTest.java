@@ -307,8 +307,8 @@ class RecoveryDurabilityTest extends ScenarioFixture {
         runForSeconds(5);
         network.holdMessages(Envelope.matchMessage(ReadRequest.class, request -> request.getOffset() >= 500_000));
         CompletableFuture<Long> recovery = startRecovery();
-        runForSeconds(8);
         if (survivor.equals(pipeline.getFirst())) {
+            runForSeconds(8);
             assertThat(recovery).isNotDone();
             assertThat(listAlertKinds()).contains("recovery_waits_for_copy");
             runAdminCommand(AdminRequest.newBuilder().setAcceptDataLossPath(PATH));
