@@ -15,4 +15,4 @@ its last packet. That is beyond P1. The recovery still waits if a heartbeat had 
 **Limit.** The recovery still waits if two flushes follow the hole, because the `file` store cannot tell them from old, acknowledged ones, or if a member is lost
 ([why](recovery-waits-after-reordered-write.md)).
 
-**Test.** `ReorderedWriteTest`.
+**Test.** `ReorderedWriteTest`, which also expects the failure with two flushes.

@@ -14,6 +14,6 @@ Turning the text into a `free` box was rejected: it overwrites 8 bytes of input,
 
 **Cost.** One more small file, which has the header and the text, but no frame. Up to 64 KiB of text in a header is flushed only with the next box.
 
-**Limit.** Without a spool, and in the gateway, a stream has one file, which stores the text unchanged and so does not play. No fix is possible there without changing or dropping bytes.
+**Limit.** Without a spool, and in the gateway, a stream has one file, which stores the text unchanged and so does not play. No fix is possible there without changing or dropping bytes. `UnspooledTextInMp4HeaderTest` expects both failures.
 
 **Test.** `TextInMp4HeaderTest`; in `EncodedClipTest`, `findsStreamWithTextBeforeAndAfterItsFileType`, `decodesFileWithTextInItsHeader` and `findsStreamWithShortTextInItsHeader`. Those three now expect the additional file.

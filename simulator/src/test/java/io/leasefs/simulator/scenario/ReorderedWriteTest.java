@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.primitives.Bytes;
 import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.protocol.wire.Alert;
+import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.SimulatedDisk;
 import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.servers.ClusterOptions;
@@ -66,6 +67,21 @@ class ReorderedWriteTest extends ScenarioFixture {
         pipeline.forEach(member -> zeroSector(member, HOLE_OFFSET));
 
         assertRecoveryWaitsForOperator();
+    }
+
+    @Test
+    @ExpectedFailure("a recovery waits for an operator if all members lack the same packet and two flushes follow it")
+    void closesBeforeTwoUnacknowledgedFlushesWithHoleOnAllMembers() throws IOException {
+        crashDuringFlushes(2);
+        pipeline.forEach(member -> zeroSector(member, HOLE_OFFSET));
+        pipeline.forEach(SimulatedNode::startProcess);
+
+        var _ = startRecovery();
+        runForSeconds(15);
+        boolean isClosed = cluster.isFileClosed(PATH);
+        cluster.waitForResult(client.getAsyncClient().deletePathPermanently(PATH, false));
+
+        assertThat(isClosed).as("file is closed").isTrue();
     }
 
     /** Crashes the writer before it hedges, and each member at the sync of the last packet. The first flush has two packets. */
