@@ -10,6 +10,7 @@ import io.leasefs.chunkserver.store.log.LogReplicaStoreTest.LogStoreType;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
+import io.leasefs.protocol.wire.Progress;
 import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.SimulatedDisk;
 import io.netty.buffer.ByteBuf;
@@ -185,6 +186,88 @@ final class DamagedTailTest {
                 assertThat(replica.getDamage().getLaterExtentsList()).hasSize(hasNextPacket ? 1 : 0);
             }
         }
+    }
+
+    /** A stated length of 2548 ends exactly with the replica. */
+    @ParameterizedTest
+    @CsvSource({
+        "LOG, 100, 42330, false", "FILE, 100, 42330, false",
+        "LOG, 100, 42330, true", "FILE, 100, 42330, true",
+        "LOG, 100, 2548, false", "FILE, 100, 2548, false",
+        "LOG, 0, 42330, false", "FILE, 0, 42330, false"
+    })
+    void findsPacketsAfterLengthWithTwoDamagedBytes(
+            StoreType storeType, int payloadBytes, int statedLength, boolean isNextPacketDamaged) throws IOException {
+        UnsealedReplica replica = createReplica(storeType);
+        appendPacket(replica, createRandomBytes(FIRST_PAYLOAD_BYTES), false);
+        byte[] damagedPacket = appendPacket(replica, createRandomBytes(payloadBytes), true);
+        byte[] nextPacket = appendPacket(replica, createRandomBytes(LAST_PAYLOAD_BYTES), true);
+        long lastOffset = replica.getDurable().getEndOffset();
+        byte[] lastPacket = appendPacket(replica, createRandomBytes(LAST_PAYLOAD_BYTES), true);
+        locatePacket(storeType, damagedPacket);
+        ByteBuffer.wrap(storedBytes).putShort(packetPosition + Packets.LENGTH_INDEX + 1, (short) statedLength);
+        if (isNextPacketDamaged) {
+            storedBytes[Bytes.indexOf(storedBytes, nextPacket)] ^= 1;
+        }
+
+        UnsealedReplica loaded = loadWithBytes(0, storedBytes);
+
+        assertThat(loaded.getDamage()).isNotNull();
+        assertThat(loaded.getDamage().getLaterExtentsList())
+                .extracting(Progress::getEndOffset)
+                .containsExactly(lastOffset + LAST_PAYLOAD_BYTES);
+        ByteBuf packets = loaded.readPackets(lastOffset, 1);
+        assertThat(ByteBufUtil.getBytes(packets)).isEqualTo(lastPacket);
+        packets.release();
+    }
+
+    @ParameterizedTest
+    @EnumSource(StoreType.class)
+    void ignoresPacketInPayloadOfTornWriteWithTwoPackets(StoreType storeType) throws IOException {
+        writeNestedPacket(storeType, true);
+        int nestedEndPosition = packetPosition + 2 * Packets.HEADER_BYTES + 4;
+        int nextPosition = Bytes.indexOf(storedBytes, createRandomBytes(LAST_PAYLOAD_BYTES)) - Packets.HEADER_BYTES;
+        Arrays.fill(storedBytes, nestedEndPosition, endPosition, (byte) 0);
+        Arrays.fill(storedBytes, nextPosition, nextPosition + Packets.HEADER_BYTES + LAST_PAYLOAD_BYTES, (byte) 0);
+
+        assertThat(loadWithBytes(0, storedBytes).getDamage())
+                .satisfiesAnyOf(
+                        damage -> assertThat(damage).isNull(),
+                        damage -> assertThat(damage.getLaterExtentsList()).isEmpty());
+    }
+
+    /** A packet whose header is zeroed counts as a flush point unless it is full. */
+    @ParameterizedTest
+    @CsvSource({
+        "1200, true, 100, false",
+        "1200, true, 0, false",
+        "1200, false, 100, true",
+        "65536, true, 100, false",
+        "65536, false, 0, true"
+    })
+    void countsFlushPointInHoleOfReorderedWrite(
+            int payloadBytes, boolean isFlushPoint, int zeroIndex, boolean mayBeReorderedWrite) throws IOException {
+        UnsealedReplica replica = createReplica(StoreType.FILE);
+        appendPacket(replica, createRandomBytes(FIRST_PAYLOAD_BYTES), true);
+        byte[] damagedPacket = appendPacket(replica, createRandomBytes(payloadBytes), isFlushPoint);
+        appendPacket(replica, createRandomBytes(LAST_PAYLOAD_BYTES), true);
+        locatePacket(StoreType.FILE, damagedPacket);
+
+        UnsealedReplica loaded = loadWithBytes(packetPosition + zeroIndex, new byte[SECTOR_BYTES]);
+
+        assertThat(loaded.getDamage().getMayBeReorderedWrite()).isEqualTo(mayBeReorderedWrite);
+    }
+
+    @Test
+    void ignoresPacketInPayloadOfPacketThatIsCutShort() throws IOException {
+        writeNestedPacket(StoreType.FILE, false);
+        ByteBuffer.wrap(storedBytes).putShort(packetPosition + Packets.LENGTH_INDEX + 1, (short) LAST_PAYLOAD_BYTES);
+        storedBytes[packetPosition] ^= 1;
+
+        UnsealedReplica loaded = loadWithBytes(0, storedBytes);
+
+        assertThat(loaded.getDamage()).isNull();
+        assertThat(loaded.getDurable().getEndOffset()).isEqualTo(FIRST_PAYLOAD_BYTES);
     }
 
     @Test

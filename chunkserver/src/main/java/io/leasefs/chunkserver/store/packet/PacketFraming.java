@@ -31,8 +31,15 @@ final class PacketFraming {
             if (correctedBytes.isPresent()) {
                 return correctedBytes;
             }
-            if (isLengthValid && statedBytes >= availableBytes) {
-                return OptionalInt.of(availableBytes);
+            OptionalInt nextIndex = findIntactPacket(buffer, index, chunkId);
+            if (nextIndex.isPresent() && isNextPacket(buffer, index, nextIndex.getAsInt())) {
+                return OptionalInt.of(nextIndex.getAsInt() - index);
+            }
+            int packetBytes = Math.min(statedBytes, availableBytes);
+            boolean hasNestedPacket = nextIndex.isPresent()
+                    && isNestedPacket(buffer, index, nextIndex.getAsInt(), index + packetBytes, chunkId);
+            if (isLengthValid && (statedBytes == availableBytes || hasNestedPacket)) {
+                return OptionalInt.of(packetBytes);
             }
         }
         return isLengthValid
@@ -51,6 +58,35 @@ final class PacketFraming {
                 && nextIndex <= buffer.writerIndex() - Packets.HEADER_BYTES
                 && Packets.getFileId(buffer, nextIndex) == chunkId.fileId()
                 && Packets.getStartOffset(buffer, nextIndex) == Packets.getEndOffset(buffer, index);
+    }
+
+    /** Returns the index of the first intact packet that starts within the stated payload of the packet at {@code index}. */
+    private static OptionalInt findIntactPacket(ByteBuf buffer, int index, ChunkId chunkId) {
+        int payloadIndex = index + Packets.HEADER_BYTES;
+        int payloadBytes = Math.min(Packets.getPayloadLength(buffer, index), Packets.MAX_PAYLOAD_BYTES);
+        return IntStream.range(payloadIndex, payloadIndex + payloadBytes)
+                .filter(candidateIndex -> PacketReader.isIntact(buffer, candidateIndex, chunkId))
+                .findFirst();
+    }
+
+    /** Returns whether the offset at {@code nextIndex} shows that the bytes before it are the nonempty payload of the packet at {@code index}. */
+    private static boolean isNextPacket(ByteBuf buffer, int index, int nextIndex) {
+        int payloadBytes = nextIndex - index - Packets.HEADER_BYTES;
+        return payloadBytes > 0
+                && Packets.getStartOffset(buffer, nextIndex) == Packets.getStartOffset(buffer, index) + payloadBytes;
+    }
+
+    /**
+     * A length that no checksum confirms may be damaged, so it hides only a packet that repeats the offset at {@code index}.
+     * The packet after an empty one does that too, but its successors reach {@code limitIndex}.
+     */
+    private static boolean isNestedPacket(ByteBuf buffer, int index, int nextIndex, int limitIndex, ChunkId chunkId) {
+        int endIndex = nextIndex;
+        while (endIndex < limitIndex && PacketReader.isIntact(buffer, endIndex, chunkId)) {
+            endIndex += Packets.getPacketLength(buffer, endIndex);
+        }
+        return Packets.getStartOffset(buffer, nextIndex) == Packets.getStartOffset(buffer, index)
+                && endIndex < limitIndex;
     }
 
     /** Returns the packet's length if its checksum matches after a change of one byte of its length field. */

@@ -35,8 +35,14 @@ final class PacketScanner {
     /** The position of the damaged bytes after each of {@link #endedExtents}. */
     private final List<Long> holePositions = new ArrayList<>();
 
-    /** The flush points after the first damaged byte. */
+    /** The flush points from the first damaged packet on. */
     private int laterFlushPointCount;
+
+    /** The size of the damaged packets after the last intact one whose ends are known. */
+    private long framedHoleBytes;
+
+    /** Whether a hole has a packet without a usable header that is not full, and therefore probably ends a flush. */
+    private boolean mayHideFlushPoints;
 
     private boolean isAtPacketStart = true;
     private boolean hasReadError;
@@ -89,6 +95,10 @@ final class PacketScanner {
                 packetBytes = OptionalInt.of(Packets.getPacketLength(buffer, index));
             } else if (isAtPacketStart) {
                 packetBytes = PacketFraming.findPacketBytes(buffer, index, chunkId);
+                framedHoleBytes += packetBytes.orElse(0);
+                if (packetBytes.isPresent() && Packets.isFlushPoint(buffer, index)) {
+                    laterFlushPointCount++;
+                }
             }
             isAtPacketStart = packetBytes.isPresent();
             index += packetBytes.orElse(1);
@@ -107,6 +117,8 @@ final class PacketScanner {
             endedExtents.add(extent);
             holePositions.add(builder.getPacketBytes());
             builder.skipBytes(skippedBytes);
+            mayHideFlushPoints |= (skippedBytes - framedHoleBytes) % MAX_PACKET_BYTES != 0;
+            framedHoleBytes = 0;
             if (skippedBytes == Packets.HEADER_BYTES) {
                 // Only an empty packet is that short, and every empty packet is a flush point.
                 builder.addFlushPoint(Packets.getStartOffset(buffer, index));
@@ -121,7 +133,10 @@ final class PacketScanner {
     /** A recovery drops the packets after such holes, so more than one flush there must wait for an operator. */
     private boolean mayBeReorderedWrite(PacketReader reader, long limitBytes, SyncEvidence evidence)
             throws IOException {
-        if (holePositions.isEmpty() || holePositions.size() >= MAX_EXTENT_COUNT || laterFlushPointCount > 1) {
+        if (holePositions.isEmpty()
+                || holePositions.size() >= MAX_EXTENT_COUNT
+                || laterFlushPointCount > 1
+                || mayHideFlushPoints) {
             return false;
         }
         for (long position : holePositions) {
