@@ -330,7 +330,9 @@ public final class Namespace {
                 removeFile(file);
             } else {
                 // A lost part of the log may have appended to the file, and a removal would delete those replicas.
-                moveToTrash(file, path.toString(), DeletionCause.OVERWRITTEN, timeMillis);
+                FileInode endedFile = file.withUpload(null);
+                putFile(endedFile);
+                moveToTrash(endedFile, path.toString(), DeletionCause.INCOMPLETE, timeMillis);
             }
         }
     }

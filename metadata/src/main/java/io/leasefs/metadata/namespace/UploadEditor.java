@@ -125,7 +125,7 @@ final class UploadEditor {
     private FileInode getOwnUpload(long sessionId, UploadId id) throws LeaseFsException {
         FilePath path = FilePath.parse(id.getPath());
         FileInode file = namespace.findFile(id.getFileId());
-        if (file == null || !isAtPath(file, path)) {
+        if (file == null || isReplacedEmptyUpload(file) || !isAtPath(file, path)) {
             throw LeaseFsException.create(NOT_FOUND, "%s has no upload with id %d", path, id.getFileId());
         }
         UploadRecord record = file.upload();
@@ -137,6 +137,15 @@ final class UploadEditor {
                     PERMISSION_DENIED, "permission denied: another token started the upload of %s", path);
         }
         return file;
+    }
+
+    /** Returns whether {@code file} is as {@link Namespace#removeEmptyUpload} leaves it. */
+    private boolean isReplacedEmptyUpload(FileInode file) {
+        return namespace.getLogFormatVersion() >= LogFormat.VERSION_7
+                && file.parentId() == Inode.TRASH_PARENT_ID
+                && file.upload() == null
+                && file.flushPoint() == 0
+                && !file.isOpen();
     }
 
     private boolean isAtPath(FileInode file, FilePath path) throws LeaseFsException {

@@ -235,9 +235,26 @@ class UploadEditorTest {
         assertThat(listTrash()).singleElement().satisfies(entry -> {
             assertThat(entry.contentId()).isEqualTo(lease.getFileId());
             assertThat(entry.name()).isEqualTo(PATH);
-            assertThat(entry.cause()).isEqualTo(DeletionCause.OVERWRITTEN);
+            assertThat(entry.cause()).isEqualTo(DeletionCause.INCOMPLETE);
         });
         assertFailure(resumeUpload(lease, 0), ErrorCode.NOT_FOUND);
+    }
+
+    @Test
+    void replacedEmptyUploadDoesNotHideEarlierDeletion() throws IOException {
+        FileLease deleted = createFile(CreateFile.newBuilder());
+        driver.closeFile(deleted, 10, createSeal(0, 0, 10));
+        driver.applyRequest(
+                EditRequest.newBuilder().setDelete(Delete.newBuilder().setPath(PATH)));
+        FileLease lease = createFile(CreateFile.newBuilder().setResumable(true));
+        fenceUpload(lease);
+        finishRecovery(lease, 0);
+        createFile(CreateFile.newBuilder().setResumable(true));
+
+        driver.applyRequest(EditRequest.newBuilder()
+                .setRestore(RestoreEntry.newBuilder().setPath(PATH).setTargetPath("/restored")));
+
+        assertThat(driver.getFile("/restored").id()).isEqualTo(deleted.getFileId());
     }
 
     @Test
