@@ -22,7 +22,7 @@ embedded cluster, and from the second version of the hedge. No restored test fou
 
 - **A recovery without a third holder.** The old schedule holds every read of the second chunk. If the failed disk is the head's, the recovery
   now [waits for a copy](bugs/recovered-suffix-on-two-servers.md), so the old test timed out in the `log` store. The restored test asserts that wait and its alert, accepts two
-  holders, and continues unchanged.
+  holders, and continues unchanged. All its cases fail if a server deletes the replica that a copy has displaced.
 - **160 ms without a leader, and 20 ms with a suspect then.** Both are 320 ms by design: false hedges spent the reserves, and a feed then stalled for 77 s
   ([hedged-flush.md](hedged-flush.md)). `HedgeTest` asserts 320 ms for both.
 - **120 ms for a flush of 4 MB.** Only the bytes in transit count, at most 2 MiB at 40 MB/s, which gives 132 ms.
@@ -30,3 +30,12 @@ embedded cluster, and from the second version of the hedge. No restored test fou
 - **The growth and reset of the window of closes.** Only recordings have a window now, and it is fixed.
 
 `HedgeTest` failed for each of five planted mistakes in `PacketSender`, and the new cases of `MassCloseTest` for one each. Both classes also passed with seven other seeds.
+
+## Races in the new tests
+
+An independent, model-run review found three by reading. None had failed in a run. The assertions are the same, and the product did not change.
+
+- `OutagePageTest.gatewayThatStopsDuringItsStartIsNotListed`: a gateway abandons its last heartbeat after 5 s, which here includes its first TLS handshakes.
+  The test repeats a slower stop that a member has missed. Every attempt must be a regular stop.
+- `MonitoringServerTest`: an election between two requests could hide the leader's series. The test waits for a response from a leader with a complete view.
+- `GatewayProcessTest.ownPauseTimesOutNoConnection`: an upload could time out before its first byte, which the test then waited for. That byte now precedes the other connection's handshake.

@@ -105,9 +105,16 @@ final class MonitoringServerTest {
 
     @Test
     void promtoolAcceptsTheMetricsAndTheRulesUseOnlyExportedOnes() throws Exception {
-        var allMetrics = new StringBuilder();
-        for (String address : ADDRESSES) {
-            String metrics = fetchPath(address, "/metrics").body();
+        List<String> responses = new ArrayList<>();
+        // Only a leader exports the cluster's series, and an election between two requests can hide it.
+        Conditions.waitUntil("one response is from a leader with a complete view", () -> {
+            responses.clear();
+            for (String address : ADDRESSES) {
+                responses.add(fetchPath(address, "/metrics").body());
+            }
+            return responses.stream().anyMatch(metrics -> metrics.contains("\nleasefs_cluster_view_complete 1"));
+        });
+        for (String metrics : responses) {
             // The names of Micrometer's process metrics do not pass the linter.
             runProgramWithInput(
                     metrics.lines()
@@ -116,8 +123,8 @@ final class MonitoringServerTest {
                     "promtool",
                     "check",
                     "metrics");
-            allMetrics.append(metrics);
         }
+        String allMetrics = String.join("", responses);
 
         // leasefs_alert has no series in a healthy cluster.
         assertThat(Pattern.compile("leasefs_(?!alert)\\w+(\\{\\w+=\"\\w+\"})?")
@@ -125,7 +132,7 @@ final class MonitoringServerTest {
                         .results()
                         .map(MatchResult::group))
                 .isNotEmpty()
-                .allMatch(series -> allMetrics.indexOf("\n" + series) >= 0);
+                .allMatch(series -> allMetrics.contains("\n" + series));
         runProgram("promtool", "test", "rules", "src/test/resources/alerts-test.yml");
     }
 

@@ -309,8 +309,9 @@ class GatewayProcessTest extends GatewayTestCase {
         long pid = first.findPid().orElseThrow();
         try (RawConnection idle = gateway.openConnection();
                 RawConnection upload = gateway.startUpload(directory + "/started")) {
-            idle.writeText("P");
+            // The chunk precedes the other connection's TLS handshake, during which the upload could time out empty.
             upload.writeChunk(new byte[] {1});
+            idle.writeText("P");
             gateway.waitForLength(directory + "/started", 1);
             ProcessSignals.sendSignal(pid, "STOP");
             Thread.sleep(pause);

@@ -11,6 +11,7 @@ import io.leasefs.testkit.Conditions;
 import io.leasefs.verification.acceptance.CommandResult;
 import io.leasefs.verification.acceptance.CommandRunner;
 import io.leasefs.verification.acceptance.RunningCommand;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -142,21 +143,37 @@ final class OutagePageTest {
     void gatewayThatStopsDuringItsStartIsNotListed() throws Exception {
         nodes.startNodes(nodes.getMetadataServers());
         LocalNode gateway = nodes.getGateways().getFirst();
-        nodes.startNode(gateway);
 
-        gateway.stop();
+        // A gateway abandons its last heartbeat after 5 s, so a slower stop that a member has missed is repeated.
+        Conditions.waitUntil("an attempt is conclusive", () -> {
+            Files.deleteIfExists(gateway.getLogFile());
+            nodes.startNode(gateway);
+            long startNanos = System.nanoTime();
+            gateway.stop();
+            boolean isTimely =
+                    System.nanoTime() - startNanos < Duration.ofSeconds(5).toNanos();
 
-        assertThat(gateway.getLogFile()).content().contains("Stopping");
+            assertThat(gateway.getLogFile()).content().contains("Stopping");
+            for (LocalNode server : nodes.getMetadataServers()) {
+                if (!isTimely && !hasStoredGateway(server, "stopped")) {
+                    return false;
+                }
+            }
+            return true;
+        });
+
         for (LocalNode server : nodes.getMetadataServers()) {
             waitForStoredGateway(server, "stopped");
         }
     }
 
     private static void waitForStoredGateway(LocalNode server, String state) throws Exception {
+        Conditions.waitUntil("a %s gateway is stored".formatted(state), () -> hasStoredGateway(server, state));
+    }
+
+    private static boolean hasStoredGateway(LocalNode server, String state) throws IOException {
         Path file = server.getDataDirectory().resolve("gateways");
-        Conditions.waitUntil(
-                "a %s gateway is stored".formatted(state),
-                () -> Files.exists(file) && Files.readString(file).startsWith(state));
+        return Files.exists(file) && Files.readString(file).startsWith(state);
     }
 
     @Test
