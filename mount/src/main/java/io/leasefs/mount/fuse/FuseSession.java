@@ -49,11 +49,13 @@ public final class FuseSession {
         var library = new LibFuse();
         var callbacks = new FuseCallbacks(library, operations, errorListener);
         MemorySegment table = callbacks.createOperationTable();
-        String options = "ro,auto_unmount,fsname=leasefs,subtype=leasefs" + (allowsOtherUsers ? ",allow_other" : "");
+        String options = "ro,fsname=leasefs,subtype=leasefs" + (allowsOtherUsers ? ",allow_other" : "");
         MemorySegment arguments = createArguments(List.of("leasefs", "-o", options));
         long session = library.createSession.callWith(arguments, table, table.byteSize(), 0L);
+        UnmountProcess unmountProcess = UnmountProcess.startProcess(directory);
         if (session == 0
                 || library.mountSession.callWith(session, Arena.global().allocateFrom(directory.toString())) != 0) {
+            unmountProcess.cancelUnmount();
             throw new IOException("cannot mount on " + directory);
         }
         callbacks.setSession(session);

@@ -136,6 +136,27 @@ class MountCommandTest {
         assertThat(localDirectory).isEmptyDirectory();
     }
 
+    /** The kernel closes the descriptors of a killed process one at a time, and can be preempted between them. */
+    @Test
+    void killUnmountsIfTheDeviceIsClosedLast(@TempDir Path directory) throws Exception {
+        RunningCommand command = startMount(directory, "/", "10MiB");
+        try {
+            try (var _ = ForeignDescriptor.duplicateDescriptor(command.getPid(), Path.of("/dev/fuse"))) {
+                command.sendSignal("KILL");
+                command.waitForExit();
+                Thread.sleep(1000);
+            }
+
+            waitUntil(
+                    "the directory is unmounted",
+                    () -> !Files.readString(Path.of("/proc/mounts")).contains(directory.toString()));
+        } finally {
+            new ProcessBuilder("fusermount3", "-uzq", directory.toString())
+                    .start()
+                    .waitFor();
+        }
+    }
+
     @Test
     void prefixMountFollowsTheProvenLengthThroughPauses() throws Exception {
         RunningCommand command = startMount(localDirectory, "/", "10MiB", "--prefix");

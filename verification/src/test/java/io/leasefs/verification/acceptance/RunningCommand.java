@@ -39,6 +39,10 @@ public final class RunningCommand {
         process.getOutputStream().close();
     }
 
+    long getPid() {
+        return process.pid();
+    }
+
     public void sendSignal(String signalName) throws IOException {
         // The pid of a process that has exited may already belong to another one.
         assertThat(process.isAlive()).as("is running: %s", getErrorText()).isTrue();
