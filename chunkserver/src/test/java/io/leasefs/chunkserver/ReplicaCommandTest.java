@@ -18,6 +18,7 @@ import io.leasefs.protocol.wire.CopyResult;
 import io.leasefs.protocol.wire.CopySource;
 import io.leasefs.protocol.wire.DeleteReplica;
 import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.FenceReplica;
 import io.leasefs.protocol.wire.FenceResult;
 import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ReplicaReport;
@@ -28,6 +29,7 @@ import io.leasefs.protocol.wire.SealReplica;
 import io.leasefs.protocol.wire.VerifyReplica;
 import io.leasefs.testkit.SimulatedDisk;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -51,6 +53,22 @@ final class ReplicaCommandTest {
         assertThat(fixture.tail.queryReplica(0, PIPELINE_ID).getState()).isEqualTo(ReplicaView.State.SEALED);
         assertThat(fixture.tail.fenceReplica(0, PIPELINE_ID, VERSION + 1).getIsPresent())
                 .isFalse();
+    }
+
+    /** A result repeats the probe offsets, which here make it as large as the extents of a heavily damaged replica do. */
+    @Test
+    void splitsLargeFenceResultsIntoSeveralMessages() {
+        int fenceCount = 3;
+        var reports = fixture.head.getReports();
+        for (int chunkIndex = 0; chunkIndex < fenceCount; chunkIndex++) {
+            FenceReplica.Builder fence = FenceReplica.newBuilder()
+                    .setFileId(FILE_ID)
+                    .setChunkIndex(chunkIndex)
+                    .addAllProbeOffsets(Collections.nCopies(200_000, Long.MAX_VALUE));
+            reports.sendCommand(TERM, ReportCommand.newBuilder().addFences(fence));
+        }
+
+        fixture.waitUntil(() -> reports.fenceResults.size() == fenceCount);
     }
 
     @Test

@@ -43,6 +43,9 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
     private static final int MAX_QUEUED_COUNT = 1 << 17;
     private static final Duration BATCH_DELAY = Duration.ofMillis(10);
 
+    /** Ends a message of fence results. It leaves room for one more result of a heavily damaged replica. */
+    private static final int TARGET_RESULT_BYTES = Protocols.MAX_MESSAGE_BYTES / 4;
+
     private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(10);
 
     /**
@@ -262,7 +265,11 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
 
     private void sendFenceResults() {
         FenceResults.Builder results = FenceResults.newBuilder();
-        while (!fenceResults.isEmpty() && results.getResultsCount() < MAX_ITEMS_PER_MESSAGE) {
+        int resultBytes = 0;
+        while (!fenceResults.isEmpty()
+                && results.getResultsCount() < MAX_ITEMS_PER_MESSAGE
+                && resultBytes < TARGET_RESULT_BYTES) {
+            resultBytes += fenceResults.element().getSerializedSize();
             results.addResults(fenceResults.remove());
         }
         sendMessage(ReportMessage.newBuilder().setFenceResults(results));

@@ -280,7 +280,6 @@ final class DamagedTailTest {
     }
 
     @Test
-    @ExpectedFailure("a scan reports at most 64 intact extents, so a recovery cannot merge the packets after them")
     void reportsEveryIntactExtentOfHeavilyDamagedReplica() throws IOException {
         int holeCount = 100;
         UnsealedReplica replica = createReplica(StoreType.FILE);
@@ -295,6 +294,24 @@ final class DamagedTailTest {
 
         assertThat(loadWithBytes(0, storedBytes).getDamage().getLaterExtentsList())
                 .hasSize(holeCount);
+    }
+
+    @Test
+    @ExpectedFailure("a scan reports at most 65,536 intact extents, so a recovery cannot merge the packets after them")
+    void reportsMoreExtentsThanOneMessageHolds() throws IOException {
+        int holeCount = 1 << 16;
+        int packetBytes = Packets.HEADER_BYTES + 1;
+        UnsealedReplica replica = createReplica(StoreType.FILE);
+        byte[] firstPacket = appendPacket(replica, createRandomBytes(1), true);
+        locatePacket(StoreType.FILE, firstPacket);
+        ByteBuf packets = Unpooled.wrappedBuffer(new byte[2 * holeCount * packetBytes]);
+        for (int offset = 0; offset < 2 * holeCount; offset++) {
+            Packets.setHeader(packets, offset * packetBytes, TestPackets.FILE_ID, offset, 1, true);
+            packets.setByte(offset * packetBytes + Packets.HEADER_BYTES, 1 - offset % 2);
+        }
+
+        assertThat(loadWithBytes(packetPosition, packets.array()).getDamage().getLaterExtentsCount())
+                .isEqualTo(holeCount);
     }
 
     /** The second packet's payload starts with an intact packet of the same file and offset. */

@@ -19,8 +19,11 @@ final class PacketScanner {
     private static final int BUFFER_BYTES = 1 << 20;
     private static final int MAX_PACKET_BYTES = Packets.HEADER_BYTES + Packets.MAX_PAYLOAD_BYTES;
 
-    /** Bounds a fence result. The bytes after the last reported extent count as a damaged tail. */
-    private static final int MAX_EXTENT_COUNT = 64;
+    /** Bounds a fence result to 2 MiB. The bytes after the last reported extent count as a damaged tail. */
+    private static final int MAX_EXTENT_COUNT = 1 << 16;
+
+    /** Bounds the reads that classify the holes of one scan. */
+    private static final int MAX_TORN_HOLE_COUNT = 63;
 
     /** Tells damage from a torn write: a byte that was synced cannot be torn. */
     interface SyncEvidence {
@@ -134,7 +137,7 @@ final class PacketScanner {
     private boolean mayBeReorderedWrite(PacketReader reader, long limitBytes, SyncEvidence evidence)
             throws IOException {
         if (holePositions.isEmpty()
-                || holePositions.size() >= MAX_EXTENT_COUNT
+                || holePositions.size() > MAX_TORN_HOLE_COUNT
                 || laterFlushPointCount > 1
                 || mayHideFlushPoints) {
             return false;
