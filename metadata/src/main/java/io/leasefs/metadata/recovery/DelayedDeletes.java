@@ -6,6 +6,7 @@ import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ReportStream;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.wire.AddChunk;
+import io.leasefs.protocol.wire.FenceResult;
 import io.leasefs.protocol.wire.FenceResults;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.UnfencedChunk;
@@ -48,13 +49,25 @@ public final class DelayedDeletes {
         advanceEdit(edit);
     }
 
-    /** Any answer suffices: a commit needs all three members, and one without the replica acknowledges nothing either. */
-    public void onFenceResults(FenceResults results) {
+    /** One answer suffices: a commit needs all three members, and one without the replica acknowledges nothing either. */
+    public void onFenceResults(ReportStream stream, FenceResults results) {
         for (DelayedEdit edit : List.copyOf(edits)) {
-            results.getResultsList()
-                    .forEach(result -> edit.chunks.remove(new ChunkId(result.getFileId(), result.getChunkIndex())));
+            for (FenceResult result : results.getResultsList()) {
+                var chunkId = new ChunkId(result.getFileId(), result.getChunkIndex());
+                UnfencedChunk chunk = edit.chunks.get(chunkId);
+                if (chunk != null && isResultOfPipeline(stream, result, chunk.getChunk())) {
+                    edit.chunks.remove(chunkId);
+                }
+            }
             advanceEdit(edit);
         }
+    }
+
+    /** The fence of another creation attempt's replica stops no writer. A release before 0.3.0 omits the pipeline id. */
+    private static boolean isResultOfPipeline(ReportStream stream, FenceResult result, AddChunk chunk) {
+        return result.hasPipelineId()
+                ? result.getPipelineId() == chunk.getPipelineId()
+                : chunk.getMemberStorageIdsList().contains(stream.getStorageId());
     }
 
     public void runPeriodicWork() {

@@ -326,7 +326,7 @@ public final class StorageLeader implements ReportListener {
     public void onFenceResults(ReportStream stream, FenceResults results) {
         repair.onSealedExtents(stream, results);
         recoveries.onFenceResults(stream, results);
-        delayedDeletes.onFenceResults(results);
+        delayedDeletes.onFenceResults(stream, results);
     }
 
     @Override

@@ -7,15 +7,26 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leasefs.client.CreateOptions;
 import io.leasefs.metadata.wire.Edit;
+import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.error.LeaseLostException;
 import io.leasefs.protocol.error.NotFoundException;
+import io.leasefs.protocol.runtime.ConnectionListener;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.PipelineRequest;
+import io.leasefs.protocol.wire.PipelineResponse;
+import io.leasefs.testkit.Envelope;
 import io.leasefs.testkit.MessageRule;
+import io.leasefs.testkit.SimulatedCredentials;
 import io.leasefs.testkit.SimulatedNode;
+import io.leasefs.testkit.SimulatedProcess;
+import io.leasefs.testkit.servers.ClusterOptions;
+import io.leasefs.testkit.servers.SimulatedChunkServer;
 import io.leasefs.testkit.servers.SimulatedLogMember;
+import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -138,6 +149,58 @@ class OpenFileNamespaceTest extends ScenarioFixture {
 
         heldFences.removeRule();
         assertWriterFailsAndFileStaysDeleted(recording);
+    }
+
+    /** An abandoned creation attempt leaves an empty replica of chunk 0 on a server outside the logged pipeline. */
+    @Test
+    void deleteIgnoresFenceOfUnloggedPipeline() throws IOException {
+        startCluster(ClusterOptions.DEFAULT.withServerCounts(3, 9));
+        List<Envelope> creates = recordSends(Envelope.matchMessage(PipelineRequest.class, PipelineRequest::hasCreate));
+        Recording recording = startRecording(1000);
+        List<SimulatedChunkServer> members = recording.getPipeline();
+        long pipelineId = recording.getFile().getOpenChunks().getFirst().getPipelineId();
+        repeatCreateForChunkZero(creates.stream()
+                .filter(envelope -> members.stream()
+                        .noneMatch(member -> Messages.matchDestination(member).test(envelope)))
+                .toList()
+                .getLast());
+        List<Envelope> otherAnswers =
+                recordDeliveries(Messages.matchReport(report -> report.getFenceResults().getResultsList().stream()
+                        .anyMatch(result -> result.getChunkIndex() == 0 && result.getPipelineId() != pipelineId)));
+        MessageRule heldFences = network.holdMessages(Messages.FENCE.and(envelope -> members.stream()
+                .anyMatch(member -> Messages.matchDestination(member).test(envelope))));
+
+        MessageRule lostCommands = network.dropMessages(Messages.FENCE.or(Messages.DELETE));
+        cluster.getLogGroup().setImageInterval(1);
+        CompletableFuture<Void> delete = client.getAsyncClient().deletePathPermanently(PATH, false);
+        runForSeconds(1);
+
+        // A leader that starts from an image does not know the logged pipeline, and fences every unsealed replica.
+        cluster.getMetadataServers().forEach(SimulatedNode::restartProcess);
+        lostCommands.removeRule();
+
+        waitForElement(otherAnswers);
+        assertWaitForFences(recording, heldFences, delete);
+    }
+
+    private void repeatCreateForChunkZero(Envelope envelope) {
+        PipelineRequest.Builder request = ((PipelineRequest) envelope.message()).toBuilder();
+        request.getCreateBuilder().setChunkIndex(0).setPipelineId(1);
+        request.getCreateBuilder().setGrant(SimulatedCredentials.signCreateGrant(request.getCreate()));
+        SimulatedProcess writer = network.addHost("late-writer").startProcess();
+        var connection = writer.connect(
+                Protocols.PIPELINE,
+                envelope.destination().getAddress(),
+                writer.createLoop(),
+                new ConnectionListener<PipelineResponse>() {
+                    @Override
+                    public void onMessage(PipelineResponse response, ByteBuf payload) {}
+
+                    @Override
+                    public void onClose(Failure cause) {}
+                });
+        connection.send(request.build());
+        runForSeconds(1);
     }
 
     @Test
