@@ -193,9 +193,6 @@ public final class ReplicaManager {
             OpenReplica open = table.findOpenReplica(chunkId);
             if (existing != null
                     && !isOfLostLog(existing, copy)
-                    && !(existing instanceof SealedReplica sealed
-                            && sealed.isCorrupt()
-                            && Duplicates.getGeneration(sealed) == Duplicates.getGeneration(copy))
                     && (open == null || open.isStale || existing.getVersion() > copy.getVersion())) {
                 return failedFuture(LeaseFsException.create(
                         ErrorCode.ALREADY_EXISTS,

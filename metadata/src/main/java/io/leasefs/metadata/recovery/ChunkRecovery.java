@@ -423,8 +423,7 @@ final class ChunkRecovery {
                 .min(Comparator.comparing(Member::lacksVersion))
                 .orElse(null);
         List<CopyRequest.Source> sources = new ArrayList<>();
-        List<ServerState> excludedServers =
-                new ArrayList<>(listHoldersOfOtherData(file, sealedQuery != null && bestSource != null));
+        List<ServerState> excludedServers = new ArrayList<>(listHoldersOfOtherData(file));
         for (Member member : members) {
             ServerState server = scope.directory().findServer(member.storageId);
             if (server == null) {
@@ -460,15 +459,11 @@ final class ChunkRecovery {
     /**
      * Returns the servers whose replica of this chunk id has packets that did not come from this pipeline, or is sealed and intact.
      * A lost log's replica excludes no server that would keep it as a duplicate.
-     *
-     * @param mayDisplaceCorrupt whether that also holds for a corrupt sealed replica, because one source has the whole extent
      */
-    private List<ServerState> listHoldersOfOtherData(FileInode file, boolean mayDisplaceCorrupt) {
+    private List<ServerState> listHoldersOfOtherData(FileInode file) {
         return scope.replicas().getReplicas(chunkId).trackedReplicas().stream()
                 .filter(replica -> replica.hasData() && !replica.isDuplicate())
-                .filter(replica -> !replica.isKeptWhenDisplaced()
-                        || !(file.isOfOtherLease(replica.getVersion())
-                                || (mayDisplaceCorrupt && replica.getState() == ReplicaState.CORRUPT)))
+                .filter(replica -> !replica.isKeptWhenDisplaced() || !file.isOfOtherLease(replica.getVersion()))
                 .filter(replica -> isSealedQuery()
                         ? replica.getState() != ReplicaState.CORRUPT || replica.getVersion() != version
                         : replica.getState() != ReplicaState.UNSEALED
