@@ -263,7 +263,7 @@ final class StreamSplitter {
         if (live == null) {
             stream = new LiveStream(spool.addSegment(createRecord(createPosition(offset), offset)));
         } else if (isHeaderless(live) && live.scanner.getBoundary() == offset && isRollOverDue(live)) {
-            startSegment(live, new EntryPoint(offset, ByteString.EMPTY, false));
+            startSegment(live, new EntryPoint(offset, ByteString.EMPTY, false), false);
         }
         spool.saveIndexIfStale();
     }
@@ -404,8 +404,9 @@ final class StreamSplitter {
                 continue;
             }
             isStopped = stopDeadlineMillis != Long.MAX_VALUE;
-            if (live.scanner.takeRequiredSplit(entryPoint) || isStopped || isRollOverDue(live)) {
-                startSegment(live, entryPoint);
+            boolean isRequired = live.scanner.takeRequiredSplit(entryPoint);
+            if (isRequired || isStopped || isRollOverDue(live)) {
+                startSegment(live, entryPoint, isRequired);
             }
         }
         if (live.scanner.hasLeadingFrames() && !live.segment.record.getHasLeadingFrames()) {
@@ -476,11 +477,11 @@ final class StreamSplitter {
         }
     }
 
-    private void startSegment(LiveStream live, EntryPoint entryPoint) {
+    private void startSegment(LiveStream live, EntryPoint entryPoint, boolean isRequired) {
         SegmentRecord record = live.segment.record;
         if (record.getIsRemainder()) {
             // Only a restart scans a remainder. Its last stream stays a remainder, which the next input may continue.
-            if (!entryPoint.isStreamStart() || record.getFollowsGap()) {
+            if (!isRequired || record.getFollowsGap()) {
                 return;
             }
             promoteRemainder(live, entryPoint.previousEndOffset());

@@ -49,6 +49,57 @@ class EncoderRestartDuringStopTest extends SimulatedRecorder {
         assertThat(decodeAllFiles()).isEqualTo(expectedFrames);
     }
 
+    @Test
+    void splitsRemainderAfterHeaderText() throws Exception {
+        byte[] clip = Clips.encodeClip(3, H264_AND_AAC + FRAGMENTED_MP4);
+        ByteString stream = ByteString.copyFrom(clip);
+        int headerBytes = Clips.findFragment(clip, 0);
+        int stopOffset = Clips.findFragment(clip, 1);
+
+        recordWithStop(
+                stream.substring(0, stopOffset),
+                stream.substring(0, headerBytes)
+                        .concat(ByteString.copyFromUtf8("Redistribute latency...\n"))
+                        .concat(stream.substring(headerBytes, stopOffset)),
+                stream.substring(stopOffset));
+
+        ByteString lastFile = filesById.get(lastFileId);
+        assertThat(lastFile.size()).as("size of the last file").isEqualTo(clip.length);
+        assertThat(decodeFrames(lastFile)).isEqualTo(decodeFrames(stream));
+    }
+
+    @Test
+    void splitsRemainderAtProgramChange() throws Exception {
+        byte[] firstClip = Clips.encodeClip(2, H264_AND_AAC + Clips.MPEG_TS);
+        byte[] secondClip = Clips.encodeClip(2, H264_AND_AAC + " -mpegts_start_pid 300" + Clips.MPEG_TS);
+        ByteString firstStream = ByteString.copyFrom(firstClip);
+        ByteString secondStream = ByteString.copyFrom(secondClip);
+        int stopOffset = Clips.findVideoFrames(firstClip).get(24);
+        int resumeOffset = secondClip.length / 188 / 4 * 188;
+
+        recordWithStop(
+                firstStream.substring(0, stopOffset),
+                firstStream.substring(stopOffset).concat(secondStream.substring(0, resumeOffset)),
+                secondStream.substring(resumeOffset));
+
+        assertThat(filesById).hasSize(3);
+        List<String> expectedFrames = new ArrayList<>(decodeFrames(firstStream));
+        expectedFrames.addAll(decodeFrames(secondStream));
+        assertThat(decodeAllFiles()).isEqualTo(expectedFrames);
+    }
+
+    private void recordWithStop(ByteString bytesBeforeStop, ByteString lastRead, ByteString bytesAfterRestart)
+            throws Exception {
+        splitter.addBytes(bytesBeforeStop.asReadOnlyByteBuffer());
+        splitter.requestStop();
+        splitter.addBytes(lastRead.asReadOnlyByteBuffer());
+        assertThat(splitter.isStopped()).as("isStopped").isTrue();
+        finishRecording();
+        restartRecorder();
+        splitter.addBytes(bytesAfterRestart.asReadOnlyByteBuffer());
+        finishRecording();
+    }
+
     private void checkEncoderRestart(boolean isStopRequested) throws Exception {
         byte[] firstClip = Clips.encodeClip(3, H264_AND_AAC + FRAGMENTED_MP4);
         byte[] secondClip = Clips.encodeClip(2, H264_AND_AAC + FRAGMENTED_MP4);
