@@ -46,6 +46,9 @@ final class SegmentScanner implements SplitListener {
     private long gapStreamOffset;
     private long frameCountBeforeGap;
 
+    /** The stream offset of the first fragment or cluster that is not discarded. A checkpoint inside a stream sets it to 0. */
+    private long firstMediaOffset = Long.MAX_VALUE;
+
     SegmentScanner(SegmentRecord segment) {
         streamStartOffset = segment.getStreamStartOffset();
         offset = segment.getCheckpoint().getOffset();
@@ -55,6 +58,7 @@ final class SegmentScanner implements SplitListener {
             scanner.resumeAtBoundary(offset - streamStartOffset);
             entryPoints.clear();
             warnings.clear();
+            firstMediaOffset = 0;
         }
         hasLeadingFrames = segment.getHasLeadingFrames();
         if (hasLeadingFrames) {
@@ -199,11 +203,14 @@ final class SegmentScanner implements SplitListener {
     /** Also returns true for data without key frames, and for video whose key frames are not recognized. */
     boolean hasKeyFrame() {
         return switch (getFormat()) {
-            case UNSTRUCTURED -> true;
+            // Text between a header and its first frame is unstructured too.
+            case UNSTRUCTURED ->
+                firstMediaOffset != Long.MAX_VALUE
+                        || scanner.createHeader(ByteString.EMPTY).isEmpty();
             case MPEG_TS ->
                 scanner.getLastKeyFrameOffset() >= gapStreamOffset
                         || scanner.getFrameCount() - frameCountBeforeGap > MAX_GROUP_FRAME_COUNT;
-            case FRAGMENTED_MP4, MATROSKA -> scanner.getBoundary() > 0;
+            case FRAGMENTED_MP4, MATROSKA -> scanner.getBoundary() > firstMediaOffset;
         };
     }
 
@@ -246,6 +253,9 @@ final class SegmentScanner implements SplitListener {
         previousGroupElementCount = groupElementCount;
         groupElementCount = 0;
         hasLeadingFrames &= !entryPoint.isStreamStart();
+        if (entryPoint.isStreamStart() && entryPoint.previousEndOffset() <= firstMediaOffset) {
+            firstMediaOffset = Long.MAX_VALUE;
+        }
     }
 
     @Override
@@ -261,6 +271,11 @@ final class SegmentScanner implements SplitListener {
     @Override
     public boolean allowsOverlap() {
         return true;
+    }
+
+    @Override
+    public boolean isVerifying() {
+        return offset >= verificationStartOffset;
     }
 
     @Override
@@ -281,6 +296,7 @@ final class SegmentScanner implements SplitListener {
     @Override
     public void addMediaElement(long streamOffset, int idBytes) {
         groupElementCount++;
+        firstMediaOffset = Math.min(firstMediaOffset, streamOffset);
         if (streamStartOffset + streamOffset >= verificationStartOffset && !isRefuted && !isConfirmed()) {
             verifiedIdBytes += idBytes;
         }

@@ -129,7 +129,9 @@ final class FragmentedMp4Parser extends ElementParser {
         isFragmented |= boxType.equals("moof");
         boolean isMediaData = boxType.equals("mdat");
         isBeforeMediaData &= !isMediaData && !boxType.equals("moof");
-        if (isBeforeMediaData && headerBytes.limit() == Mp4Box.HEADER_BYTES && box.getSize() >= MIN_TEXT_BOX_BYTES) {
+        boolean isText =
+                !isMediaData && headerBytes.limit() == Mp4Box.HEADER_BYTES && box.getSize() >= MIN_TEXT_BOX_BYTES;
+        if (isBeforeMediaData && isText) {
             headerTextOffset = boxOffset;
             skipInvalidElement();
             // Short text is followed by the first bytes of the next box.
@@ -140,6 +142,7 @@ final class FragmentedMp4Parser extends ElementParser {
         long boxBytes = isLastBox ? dataEndOffset - boxOffset : box.getSize();
         long confirmedOffset = Math.max(results.getBoundary(), isMediaData ? dataEndOffset : 0);
         if (boxBytes < box.getHeaderBytes()
+                || (isText && !results.isVerifying())
                 || boxBytes > MAX_UNCONFIRMED_BYTES + confirmedOffset - boxOffset
                 || boxType.chars().anyMatch(character -> character < ' ')
                 || (isMediaData && !isFragmented)) {

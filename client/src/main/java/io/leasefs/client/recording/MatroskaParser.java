@@ -24,6 +24,7 @@ final class MatroskaParser extends ElementParser {
     private static final int BLOCK_GROUP = 0xA0;
     private static final int BLOCK = 0xA1;
     private static final int REFERENCE_BLOCK = 0xFB;
+    private static final int SILENT_TRACKS = 0x5854;
     private static final int CHECKSUM = 0xBF;
     private static final int VOID = 0xEC;
     private static final int CUES = 0x1C53BB6B;
@@ -139,6 +140,7 @@ final class MatroskaParser extends ElementParser {
             hasGroupReference = false;
             readBody(0, 0);
         } else if (!isSizeUsable
+                || (isTextId(elementId) && !results.isVerifying())
                 || (bodyBytes > MAX_SMALL_ELEMENT_BYTES && !LARGE_ELEMENTS.contains(elementId))
                 || (clusterEndOffset > 0 && getOffset() + bodyBytes > clusterEndOffset)
                 || (groupEndOffset > 0 && getOffset() + bodyBytes > groupEndOffset)
@@ -320,6 +322,11 @@ final class MatroskaParser extends ElementParser {
         Arrays.fill(size, (byte) 0xFF);
         size[0] = (byte) (0xFF >> (size.length - 1));
         results.replaceBytes(offset + Integer.BYTES, ByteString.copyFrom(size));
+    }
+
+    /** Among the children of a segment, cluster or block group, only {@link #SILENT_TRACKS} has an id of ASCII bytes. */
+    private static boolean isTextId(int id) {
+        return (id & 0x80808080) == 0 && id != SILENT_TRACKS;
     }
 
     private static boolean hasBlockHeader(ByteBuffer block) {

@@ -56,6 +56,11 @@ final class ScanResults {
         boundary = nextBoundary;
     }
 
+    /** See {@link SplitListener#isVerifying}. */
+    boolean isVerifying() {
+        return listener != null && listener.isVerifying();
+    }
+
     boolean allowsOverlap() {
         return overlapFinder != null;
     }

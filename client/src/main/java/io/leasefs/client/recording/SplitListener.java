@@ -27,6 +27,14 @@ public interface SplitListener {
         return false;
     }
 
+    /**
+     * Returns whether {@link #addInvalidElement} counts as a sign of missing input. Text between elements is no such sign, so it is
+     * then read as an element if its size is possible.
+     */
+    default boolean isVerifying() {
+        return false;
+    }
+
     /** Reports a frame of the first video stream, in decoding order, if the listener {@linkplain #allowsOverlap allows an overlap}. */
     default void addVideoFrame(long presentationTime) {}
 
