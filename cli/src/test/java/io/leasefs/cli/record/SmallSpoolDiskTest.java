@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.leasefs.testkit.Clips;
+import io.leasefs.testkit.ExpectedFailure;
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -90,13 +91,37 @@ class SmallSpoolDiskTest extends SimulatedRecorder {
         assertThat(filesById).hasSize(1);
     }
 
+    @Test
+    @ExpectedFailure("a group of pictures of at most 4 MiB keeps the whole data file that has its key frame")
+    void releasesShortGroupThatSpansTwoDataFiles() throws Exception {
+        diskBytes = 1L << 30;
+        byte[] clip = startRecorderAndEncodeClip(30);
+        for (int step = 0; step < 58; step++) {
+            addStep(clip, step);
+            uploadSpool();
+        }
+
+        diskBytes -= spoolDirectory.getUsableBytes();
+        nowMillis += FlushSchedule.MAX_KEY_FRAME_WAIT_MILLIS;
+        splitter.runTimers();
+        uploadSpool();
+        splitter.runTimers();
+
+        assertThat(spoolDirectory.getUsableBytes()).as("usable bytes").isGreaterThan(1 << 20);
+    }
+
     private byte[] startRecorderAndEncodeClip() throws Exception {
+        return startRecorderAndEncodeClip(1000);
+    }
+
+    private byte[] startRecorderAndEncodeClip(int groupFrameCount) throws Exception {
         spoolBytes = 4L << 30;
         flushSettings = new FlushSchedule.Settings(FlushSchedule.DEFAULT_INTERVAL, true);
         restartRecorder();
         return Clips.encodeClip(
                 CLIP_SECONDS,
-                " -an -c:v libx264 -preset ultrafast -g 1000 -b:v 24M -minrate 24M -maxrate 24M -bufsize 1M"
-                        + " -x264-params nal-hrd=cbr" + Clips.MPEG_TS);
+                " -an -c:v libx264 -preset ultrafast -g " + groupFrameCount
+                        + " -b:v 24M -minrate 24M -maxrate 24M -bufsize 1M" + " -x264-params nal-hrd=cbr"
+                        + Clips.MPEG_TS);
     }
 }
