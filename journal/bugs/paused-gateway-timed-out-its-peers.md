@@ -7,6 +7,7 @@
 complete requests were in the kernel's buffer.
 
 **Fix.** `PauseDetector` notices a pause of 1 s or more. A timeout that expires within 10 s after it, or within `idle.timeout` if that is shorter, starts again.
+That was incomplete: see [pause-counted-as-idle-time.md](pause-counted-as-idle-time.md).
 A check for unread input was rejected: it races with the selector, and misses a peer that the pause has blocked.
 
 **Cost.** After a pause, a dead peer may keep its connection, and its file open, for one more `idle.timeout`. Pauses that are less than 10 s apart suspend the timeout

@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
+import io.leasefs.http.PauseDetector;
 import io.leasefs.protocol.security.Permission;
 import io.leasefs.testkit.SeededContent;
 import java.io.ByteArrayOutputStream;
@@ -20,9 +21,11 @@ import java.net.SocketException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -131,18 +134,25 @@ class ResumableUploadTest extends EmbeddedGatewayTestCase {
         assertThat(getOffset(tus.sendPatch(first, usedLocation, 0, new byte[0], "")))
                 .isZero();
         String lostLocation = tus.createUpload("Upload-Defer-Length: 1");
-        Thread.sleep(3100);
+        waitForFirstRequestTimeout();
 
         assertThat(sendCreation(first, usedTarget, gateway.token).statusCode()).isEqualTo(409);
         String location = tus.createUpload("Upload-Defer-Length: 1");
         assertThat(tus.sendPatch(first, lostLocation, 0, TEXT, "").statusCode()).isEqualTo(404);
-        Thread.sleep(3100);
+        waitForFirstRequestTimeout();
 
         assertThat(sendCreation(first, tus.getCreationTarget(), gateway.token).statusCode())
                 .as("two clients must not replace each other in turn")
                 .isEqualTo(409);
         assertThat(getOffset(tus.sendPatch(first, location, 0, TEXT, ""))).isEqualTo(TEXT.length);
         assertThat(gateway.readFile(path)).isEqualTo(TEXT);
+    }
+
+    /** The gateway runs in this process, and its timeout of 3 s excludes a stall of the process. */
+    private static void waitForFirstRequestTimeout() throws InterruptedException {
+        var expiry = new CountDownLatch(1);
+        PauseDetector.PROCESS.scheduleTimeout(expiry::countDown, Duration.ofMillis(3100));
+        expiry.await();
     }
 
     /** Each frame of the two video streams has 600 KB, so no request of 1 MiB holds the start and the end of one. */

@@ -384,7 +384,7 @@ public final class HttpExchange {
 
     private void drainBody(DrainLimit limit) throws IOException {
         long maxBodyBytes = Request.getContentBytesRead(request) + limit.byteCount();
-        Scheduler.Task reset = request.getComponents().getScheduler().schedule(this::resetConnection, limit.timeout());
+        Scheduler.Task reset = PauseDetector.PROCESS.scheduleTimeout(this::resetConnection, limit.timeout());
         try {
             readBody(_ -> {
                 if (Request.getContentBytesRead(request) > maxBodyBytes) {

@@ -10,7 +10,6 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.http.UriCompliance;
@@ -68,7 +67,6 @@ public final class HttpServer implements AutoCloseable {
     private final String name;
     private final RequestHandler handler;
     private final ServerConnector connector;
-    private final PauseDetector pauses;
     private final IdleConnections idleConnections;
     private final int maxRequestCount;
     private final Semaphore requestPermits;
@@ -84,9 +82,7 @@ public final class HttpServer implements AutoCloseable {
         this.maxRequestCount = limits.maxRequestCount();
         this.requestPermits = new Semaphore(maxRequestCount);
         int maxIdleConnectionCount = Math.max(maxRequestCount, MIN_IDLE_CONNECTION_LIMIT);
-        this.pauses = new PauseDetector(System::nanoTime, limits.idleTimeout());
-        this.idleConnections =
-                new IdleConnections(server.getScheduler(), pauses, limits.idleTimeout(), maxIdleConnectionCount);
+        this.idleConnections = new IdleConnections(PauseDetector.PROCESS, limits.idleTimeout(), maxIdleConnectionCount);
         this.connector = createHttpConnector(tlsContext);
         connector.setHost(address.getHost());
         connector.setPort(address.getPort());
@@ -134,7 +130,6 @@ public final class HttpServer implements AutoCloseable {
                                     Throwables.getRootCause(error).getMessage()),
                     error);
         }
-        httpServer.pauses.runTicks(httpServer.server.getScheduler());
         return httpServer;
     }
 
@@ -202,15 +197,7 @@ public final class HttpServer implements AutoCloseable {
             @Override
             protected SocketChannelEndPoint newEndPoint(
                     SocketChannel channel, ManagedSelector selector, SelectionKey key) {
-                var endPoint = new SocketChannelEndPoint(channel, selector, key, getScheduler()) {
-                    // Jetty starts the timeout again after this call.
-                    @Override
-                    protected void onIdleExpired(TimeoutException timeout) {
-                        if (!pauses.isInGracePeriod()) {
-                            super.onIdleExpired(timeout);
-                        }
-                    }
-                };
+                var endPoint = new PauseTolerantEndPoint(channel, selector, key, getScheduler());
                 endPoint.setIdleTimeout(getIdleTimeout());
                 return endPoint;
             }

@@ -23,15 +23,13 @@ final class IdleConnections implements Connection.Listener, SelectorManager.Acce
 
     private final Map<Connection, Entry> entriesByConnection = new HashMap<>();
     private final TreeMap<Long, Connection> connectionsBySequenceNumber = new TreeMap<>();
-    private final Scheduler scheduler;
     private final PauseDetector pauses;
     private final Duration timeout;
     private final int maxCount;
     private long lastSequenceNumber;
 
-    IdleConnections(Scheduler scheduler, PauseDetector pauses, Duration timeout, int maxCount) {
+    IdleConnections(PauseDetector pauses, Duration timeout, int maxCount) {
         this.pauses = pauses;
-        this.scheduler = scheduler;
         this.timeout = timeout;
         this.maxCount = maxCount;
     }
@@ -93,7 +91,7 @@ final class IdleConnections implements Connection.Listener, SelectorManager.Acce
     }
 
     private synchronized void startTimeout(Connection connection, long sequenceNumber) {
-        Scheduler.Task closeTask = scheduler.schedule(() -> handleTimeout(connection, sequenceNumber), timeout);
+        Scheduler.Task closeTask = pauses.scheduleTimeout(() -> handleTimeout(connection, sequenceNumber), timeout);
         entriesByConnection.put(connection, new Entry(sequenceNumber, closeTask));
     }
 
@@ -103,7 +101,7 @@ final class IdleConnections implements Connection.Listener, SelectorManager.Acce
             if (!connectionsBySequenceNumber.containsKey(sequenceNumber)) {
                 return;
             }
-            if (pauses.isInGracePeriod()) {
+            if (pauses.isInGracePeriod(timeout)) {
                 startTimeout(connection, sequenceNumber);
                 return;
             }

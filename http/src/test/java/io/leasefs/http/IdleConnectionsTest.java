@@ -12,8 +12,8 @@ import org.eclipse.jetty.util.thread.ScheduledExecutorScheduler;
 import org.junit.jupiter.api.Test;
 
 final class IdleConnectionsTest {
-    private final IdleConnections idleConnections = new IdleConnections(
-            new ScheduledExecutorScheduler(), new PauseDetector(() -> 0, Duration.ZERO), Duration.ofHours(1), 2);
+    private final IdleConnections idleConnections =
+            new IdleConnections(new PauseDetector(() -> 0, new ScheduledExecutorScheduler()), Duration.ofHours(1), 2);
 
     @Test
     void closesTheFirstAcceptedConnectionWhateverTheOrderOfOpening() throws Exception {

@@ -5,6 +5,7 @@ import com.google.common.collect.SetMultimap;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.leasefs.http.ArrivalOrder.Arrival;
 import io.leasefs.http.HttpStatusException;
+import io.leasefs.http.PauseDetector;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -50,15 +51,17 @@ final class ManifestOrder {
         synchronized (this) {
             creations = List.copyOf(creationsByPath.get(path));
         }
-        long deadlineNanos = System.nanoTime() + MAX_WAIT.toNanos();
+        long deadlineNanos = PauseDetector.PROCESS.getRunningNanos() + MAX_WAIT.toNanos();
         for (PendingCreation other : creations) {
-            if (other.sequenceNumber() < sequenceNumber
+            while (other.sequenceNumber() < sequenceNumber
                     && !Uninterruptibles.awaitUninterruptibly(
-                            other.end(), Duration.ofNanos(deadlineNanos - System.nanoTime()))) {
-                throw new HttpStatusException(
-                        HttpStatus.SERVICE_UNAVAILABLE_503,
-                        "an earlier upload of %s has waited for the cluster for %d s"
-                                .formatted(path, MAX_WAIT.toSeconds()));
+                            other.end(), Duration.ofNanos(deadlineNanos - PauseDetector.PROCESS.getRunningNanos()))) {
+                if (PauseDetector.PROCESS.getRunningNanos() - deadlineNanos >= 0) {
+                    throw new HttpStatusException(
+                            HttpStatus.SERVICE_UNAVAILABLE_503,
+                            "an earlier upload of %s has waited for the cluster for %d s"
+                                    .formatted(path, MAX_WAIT.toSeconds()));
+                }
             }
         }
     }

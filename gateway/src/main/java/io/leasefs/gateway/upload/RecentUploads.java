@@ -1,12 +1,13 @@
 package io.leasefs.gateway.upload;
 
+import io.leasefs.http.PauseDetector;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.eclipse.jetty.util.thread.Scheduler;
 
 /**
  * Keeps a manifest from appearing before the segments that it names. ffmpeg uploads the manifest without waiting for the
@@ -23,7 +24,8 @@ final class RecentUploads {
          * delays the manifest too.
          */
         void startTimeout() {
-            release.completeOnTimeout(true, MAX_SEGMENT_UPLOAD_TIME.toMillis(), TimeUnit.MILLISECONDS);
+            Scheduler.Task timeout = PauseDetector.PROCESS.scheduleTimeout(this::close, MAX_SEGMENT_UPLOAD_TIME);
+            release.thenRun(timeout::cancel);
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.leasefs.gateway.upload;
 
+import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.RemovalCause;
@@ -8,6 +9,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.LeaseFsOutputStream;
 import io.leasefs.http.HttpStatusException;
+import io.leasefs.http.PauseDetector;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.error.LeaseLostException;
 import io.leasefs.protocol.security.Token;
@@ -36,6 +38,13 @@ final class TusSessions {
     /** A repeated creation is refused for this long, so that the client of the first can send its first request. */
     private static final Duration FIRST_REQUEST_TIMEOUT = Duration.ofSeconds(3);
 
+    private static final Ticker RUNNING_TIME = new Ticker() {
+        @Override
+        public long read() {
+            return PauseDetector.PROCESS.getRunningNanos();
+        }
+    };
+
     /** Identifies an upload. {@code isLive} means that it was created without a length, and is visible as it grows. */
     record Key(Token token, UploadId id, boolean isLive) {}
 
@@ -59,10 +68,12 @@ final class TusSessions {
         this.flushSchedule = flushSchedule;
         this.unusedCreations = CacheBuilder.newBuilder()
                 .maximumSize(maxIdleCount)
+                .ticker(RUNNING_TIME)
                 .expireAfterWrite(idleTimeout)
                 .build();
         this.idleSessions = CacheBuilder.newBuilder()
                 .maximumSize(maxIdleCount)
+                .ticker(RUNNING_TIME)
                 .expireAfterWrite(idleTimeout)
                 .removalListener((RemovalNotification<Key, TusSession> removal) -> {
                     if (removal.getCause() != RemovalCause.EXPLICIT) {
@@ -74,7 +85,9 @@ final class TusSessions {
     }
 
     void recordCreation(Key key) {
-        unusedCreations.put(new Target(key.token(), key.id().getPath()), new Creation(key, System.nanoTime()));
+        unusedCreations.put(
+                new Target(key.token(), key.id().getPath()),
+                new Creation(key, PauseDetector.PROCESS.getRunningNanos()));
     }
 
     private void recordUse(Key key) {
@@ -93,7 +106,7 @@ final class TusSessions {
         var target = new Target(token, path);
         Creation creation = unusedCreations.getIfPresent(target);
         if (creation == null
-                || System.nanoTime() - creation.nanoTime() < FIRST_REQUEST_TIMEOUT.toNanos()
+                || PauseDetector.PROCESS.getRunningNanos() - creation.nanoTime() < FIRST_REQUEST_TIMEOUT.toNanos()
                 || !unusedCreations.asMap().remove(target, creation)) {
             return false;
         }
@@ -155,11 +168,11 @@ final class TusSessions {
             idleSession.writer().abortFile();
         }
         UploadStatus status = fetchStatus(key, false);
-        long deadlineNanos = System.nanoTime() + RECOVERY_TIMEOUT.toNanos();
+        long deadlineNanos = PauseDetector.PROCESS.getRunningNanos() + RECOVERY_TIMEOUT.toNanos();
         for (long delayMillis = FIRST_POLL_DELAY.toMillis();
                 status.getState() == UploadStatus.State.RECOVERING;
                 delayMillis = Math.min(2 * delayMillis, MAX_POLL_DELAY_MILLIS)) {
-            if (System.nanoTime() - deadlineNanos > 0) {
+            if (PauseDetector.PROCESS.getRunningNanos() - deadlineNanos > 0) {
                 throw new HttpStatusException(
                         HttpStatus.SERVICE_UNAVAILABLE_503, key.id().getPath() + " is still in lease recovery");
             }
