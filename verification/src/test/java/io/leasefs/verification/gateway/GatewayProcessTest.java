@@ -212,7 +212,13 @@ class GatewayProcessTest extends GatewayTestCase {
     /** The process has the launcher's heap limit. */
     @Test
     void recordsAndCountsConcurrentUploads() throws Exception {
-        int uploadCount = 500;
+        // The first upload is idle until the last one has started.
+        try (var _ = gateway.overrideSettings("idle.timeout=10m\n")) {
+            checkConcurrentUploads(500);
+        }
+    }
+
+    private void checkConcurrentUploads(int uploadCount) throws Exception {
         var uploads = new ArrayList<RawConnection>();
         for (int index = 0; index < uploadCount; index++) {
             uploads.add(gateway.startUpload("/concurrent/" + index));
