@@ -27,3 +27,4 @@ round trips for its next command.
 **Limit.** If a leader runs a command and fails before it answers, the next one runs the retry too. Both happen before the call returns.
 
 **Tests.** `DelayedCommandTest.delayedRemovalKeepsNewServerAfterLeaderChanges`, `delayedGroupCommandsDoNotReachTheLog` and `commandHasTermOfAnnouncedElection`.
+The second fails without the table for either command, and without the leader's check of the term. The third fails if the announcement or the client omits the term.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.base.Preconditions;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import io.leasefs.chunkserver.store.StoreType;
@@ -1165,6 +1166,29 @@ class RestoreTest {
 
         assertThat(cluster.isFileClosed(PATH)).isTrue();
         assertThat(readRecoveredFile()).isEqualTo(writtenBytes);
+    }
+
+    @Test
+    @ExpectedFailure("a recovery asks only for the greatest sealed version, also if all of its replicas are corrupt")
+    void secondRestoreFindsReplicasThatTheFirstSealedAtALowerVersion() throws IOException {
+        startCluster(1, OPTIONS.withServerCounts(1, 3));
+        writer = writerClient.createFile(PATH);
+        flushBytes(1000);
+        ByteString backup = cluster.takeBackup();
+        flushBytes(1000);
+        List<SimulatedChunkServer> pipeline = cluster.getPipeline(PATH);
+        pipeline.getLast().crashProcess();
+        writerClient.crashProcess();
+        cluster.createClient().recoverLease(PATH);
+        runForSeconds(5);
+        pipeline.subList(0, 2).forEach(server -> flipBit(server, 1000));
+        pipeline.subList(0, 2).forEach(SimulatedNode::restartProcess);
+        cluster.restoreBackup(backup);
+        pipeline.getLast().startProcess();
+        runForSeconds(120);
+        Preconditions.checkState(cluster.isFullyReplicated(PATH) && cluster.isFileClosed(PATH), "first restore failed");
+
+        assertRestoreKeepsAllBytes(backup);
     }
 
     private void rewriteReports(
