@@ -1,13 +1,17 @@
-# A second restore misses the replicas that the first one sealed at a lower version (open)
+# A second restore missed the replicas that the first one sealed at a lower version (partly open)
 
 **Found by** an independent, model-run test of restores, on real processes. A member was down during a file's lease recovery, and the last packet was then damaged on both sealed replicas.
 A restore of an earlier backup rebuilt three intact replicas at the writer's version. After a second restore of that backup the file waited with `recovery_data_missing`, and
 `accept-data-loss` closed it at 0 bytes. After a restore of a later backup instead, its last packet was unreadable.
 
-**Cause,** by reading. The corrupt replicas have the recovery's higher version, and stay on disk. `RestoredChunks` selects the greatest version, and never asks the sealed replicas of a lower one.
-`PartialReplicas` accepts no sealed replica of another version as a source.
+**Cause.** The corrupt replicas have the recovery's higher version, and stay on disk as duplicates. `RestoredChunks` selected the greatest version, for which their servers answer no query.
 
-**Why it stays.** No fix was attempted, for lack of time. A recovery could fall back to the next lower sealed version of the same lease if the answers prove no end.
+**Fix.** It ignores a corrupt duplicate beside a sealed replica of the same lease. The finder's script then closed that file with all its bytes.
 A [change that widened the bug](restored-file-waits-for-copy-without-target.md) was undone.
 
-**Test.** `RestoreTest.secondRestoreFindsReplicasThatTheFirstSealedAtALowerVersion`, an expected failure.
+**Cost.** None.
+
+**Open.** The later backup lists the higher version, and `PartialReplicas` accepts no sealed replica of another version as a source. The leader knows no extent of a sealed replica, which
+a source needs, so that takes a change of the reports. It was not attempted. A restore of the earlier backup reads all bytes.
+
+**Tests.** `RestoreTest.secondRestoreFindsReplicasThatTheFirstSealedAtALowerVersion`, and the expected failure `laterBackupFindsReplicasThatARestoreSealedAtALowerVersion`.

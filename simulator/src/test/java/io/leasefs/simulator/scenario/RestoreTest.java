@@ -2,6 +2,7 @@ package io.leasefs.simulator.scenario;
 
 import static io.leasefs.simulator.scenario.ScenarioFixture.SETTINGS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -1168,10 +1169,23 @@ class RestoreTest {
         assertThat(readRecoveredFile()).isEqualTo(writtenBytes);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4, 6})
+    void secondRestoreFindsReplicasThatTheFirstSealedAtALowerVersion(int serverCount) throws IOException {
+        assertRestoreKeepsAllBytes(rebuildChunkAtLowerVersion(serverCount).getFirst());
+    }
+
     @Test
-    @ExpectedFailure("a recovery asks only for the greatest sealed version, also if all of its replicas are corrupt")
-    void secondRestoreFindsReplicasThatTheFirstSealedAtALowerVersion() throws IOException {
-        startCluster(1, OPTIONS.withServerCounts(1, 3));
+    @ExpectedFailure("a sealed replica of a lower version serves no read and no repair")
+    void laterBackupFindsReplicasThatARestoreSealedAtALowerVersion() throws IOException {
+        ByteString laterBackup = rebuildChunkAtLowerVersion(3).getLast();
+
+        assertThatCode(() -> assertRestoreKeepsAllBytes(laterBackup)).doesNotThrowAnyException();
+    }
+
+    /** Returns the restored backup of the open file, and one from after its recovery. */
+    private List<ByteString> rebuildChunkAtLowerVersion(int serverCount) throws IOException {
+        startCluster(1, OPTIONS.withServerCounts(1, serverCount));
         writer = writerClient.createFile(PATH);
         flushBytes(1000);
         ByteString backup = cluster.takeBackup();
@@ -1181,14 +1195,14 @@ class RestoreTest {
         writerClient.crashProcess();
         cluster.createClient().recoverLease(PATH);
         runForSeconds(5);
+        ByteString laterBackup = cluster.takeBackup();
         pipeline.subList(0, 2).forEach(server -> flipBit(server, 1000));
         pipeline.subList(0, 2).forEach(SimulatedNode::restartProcess);
         cluster.restoreBackup(backup);
         pipeline.getLast().startProcess();
         runForSeconds(120);
         Preconditions.checkState(cluster.isFullyReplicated(PATH) && cluster.isFileClosed(PATH), "first restore failed");
-
-        assertRestoreKeepsAllBytes(backup);
+        return List.of(backup, laterBackup);
     }
 
     private void rewriteReports(
