@@ -222,6 +222,19 @@ final class DamagedTailTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"true, false", "false, true"})
+    void findsPacketAfterEmptyPacketIfItsLengthOrALaterPacketIsDamaged(
+            boolean isLengthDamaged, boolean isLastPacketDamaged) throws IOException {
+        assertPacketAfterEmptyPacketIsFound(isLengthDamaged, isLastPacketDamaged);
+    }
+
+    @Test
+    @ExpectedFailure("the packets after an empty packet with a damaged length look nested if more damage follows them")
+    void findsPacketBetweenEmptyPacketWithDamagedLengthAndLaterDamage() throws IOException {
+        assertPacketAfterEmptyPacketIsFound(true, true);
+    }
+
+    @ParameterizedTest
     @EnumSource(StoreType.class)
     void ignoresPacketInPayloadOfTornWriteWithTwoPackets(StoreType storeType) throws IOException {
         writeNestedPacket(storeType, true);
@@ -312,6 +325,31 @@ final class DamagedTailTest {
 
         assertThat(loadWithBytes(packetPosition, packets.array()).getDamage().getLaterExtentsCount())
                 .isEqualTo(holeCount);
+    }
+
+    /** The empty packet's checksum is always damaged, and the packet after it is always intact. */
+    private void assertPacketAfterEmptyPacketIsFound(boolean isLengthDamaged, boolean isLastPacketDamaged)
+            throws IOException {
+        UnsealedReplica replica = createReplica(StoreType.FILE);
+        appendPacket(replica, createRandomBytes(FIRST_PAYLOAD_BYTES), false);
+        byte[] emptyPacket = appendPacket(replica, new byte[0], true);
+        appendPacket(replica, createRandomBytes(LAST_PAYLOAD_BYTES), true);
+        byte[] lastPacket = appendPacket(replica, createRandomBytes(LAST_PAYLOAD_BYTES), true);
+        locatePacket(StoreType.FILE, emptyPacket);
+        storedBytes[packetPosition] ^= 1;
+        if (isLengthDamaged) {
+            ByteBuffer.wrap(storedBytes).putShort(packetPosition + Packets.LENGTH_INDEX + 1, (short) (1 << 14));
+        }
+        if (isLastPacketDamaged) {
+            storedBytes[Bytes.indexOf(storedBytes, lastPacket)] ^= 1;
+        }
+
+        UnsealedReplica loaded = loadWithBytes(0, storedBytes);
+
+        assertThat(loaded.getDamage()).as("damage").isNotNull();
+        assertThat(loaded.getDamage().getLaterExtentsList())
+                .extracting(Progress::getStartOffset)
+                .contains((long) FIRST_PAYLOAD_BYTES);
     }
 
     /** The second packet's payload starts with an intact packet of the same file and offset. */

@@ -17,6 +17,7 @@ import io.leasefs.protocol.wire.Maintenance;
 import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.TrashEntryStatus;
 import io.leasefs.testkit.Envelope;
+import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.MessageRewriter;
 import io.leasefs.testkit.MessageRule;
 import io.leasefs.testkit.SimulatedNode;
@@ -174,6 +175,24 @@ final class TrashTest extends LifecycleFixture {
                 ClusterOptions.DEFAULT.metadataSettings().partitionHoldTimeout().minusSeconds(10));
 
         assertThat(cluster.isFileClosed("/a")).isTrue();
+    }
+
+    @Test
+    @ExpectedFailure("while most chunk servers are awaited, one unpublished file keeps all files of its session open")
+    void newLeaderClosesOtherFileOfSessionWithUploadWhileMostChunkServersAreAwaited() throws IOException {
+        SimulatedClient writerClient = cluster.createClient();
+        writerClient.createFile("/a");
+        cluster.waitForResult(
+                writerClient.getAsyncClient().createFile("/b", CreateOptions.DEFAULT.withPublishOnClose(true)));
+        writerClient.crashProcess();
+        cluster.getServers().forEach(SimulatedNode::crashProcess);
+
+        cluster.getMetadataServers().forEach(SimulatedNode::startProcess);
+        cluster.getChunkServers().getFirst().startProcess();
+        cluster.runFor(
+                ClusterOptions.DEFAULT.metadataSettings().partitionHoldTimeout().minusSeconds(10));
+
+        assertThat(cluster.isFileClosed("/a")).as("/a is closed").isTrue();
     }
 
     @Test

@@ -2,19 +2,25 @@ package io.leasefs.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leasefs.metadata.audit.AuditEvent;
+import io.leasefs.metadata.audit.AuditLog;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.AdminRequest;
+import io.leasefs.protocol.wire.AuditPart;
 import io.leasefs.protocol.wire.ChunkServerStatus;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Membership;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.ReadAudit;
 import io.leasefs.testkit.Envelope;
+import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.MessageRule;
 import io.leasefs.testkit.servers.SimulatedChunkServer;
 import io.leasefs.testkit.servers.SimulatedMetadataServer;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -43,6 +49,26 @@ class DelayedCommandTest extends ScenarioFixture {
 
         assertThat(getLeaderStatus().getStorage().getServersList())
                 .allMatch(server -> server.getDecommission() == ChunkServerStatus.Decommission.IN_SERVICE);
+    }
+
+    @Test
+    @ExpectedFailure("the audit log records a suppressed duplicate of a command as another success")
+    void auditLogDoesNotShowDelayedDecommissionAsExecuted() throws IOException {
+        var auditLog = new MemoryAuditLog(new ArrayList<>());
+        for (SimulatedMetadataServer server : cluster.getMetadataServers()) {
+            server.setAuditLog(auditLog);
+            server.restartProcess();
+        }
+        runForSeconds(5);
+
+        delayedDecommissionDoesNotUndoRecommission();
+
+        assertThat(auditLog.events())
+                .filteredOn(event -> event.failure() == null)
+                .map(event -> ((AdminRequest) event.request()).getCommandCase())
+                .containsExactly(
+                        AdminRequest.CommandCase.DECOMMISSION_SERVER_NAME,
+                        AdminRequest.CommandCase.RECOMMISSION_SERVER_NAME);
     }
 
     @Test
@@ -148,5 +174,22 @@ class DelayedCommandTest extends ScenarioFixture {
         client.getStatus("/");
         return network.holdMessages(Envelope.matchMessage(MetadataRequest.class, MetadataRequest::hasAdmin))
                 .limitMatches(1);
+    }
+
+    private record MemoryAuditLog(List<AuditEvent> events) implements AuditLog {
+        @Override
+        public void recordEvent(AuditEvent event) {
+            events.add(event);
+        }
+
+        @Override
+        public CompletableFuture<Void> flushEvents() {
+            return NONE.flushEvents();
+        }
+
+        @Override
+        public CompletableFuture<AuditPart> readPart(ReadAudit request) {
+            return NONE.readPart(request);
+        }
     }
 }

@@ -20,6 +20,7 @@ public final class SimulatedMetadataServer extends SimulatedNode {
 
     private final SimulatedLogMember logMember;
     private MetadataSettings settings;
+    private AuditLog auditLog = AuditLog.NONE;
     private @Nullable MetadataServer server;
 
     SimulatedMetadataServer(SimulatedLogMember logMember, MetadataSettings settings) {
@@ -31,6 +32,11 @@ public final class SimulatedMetadataServer extends SimulatedNode {
     /** Sets the settings of the next start. */
     public void setSettings(MetadataSettings newSettings) {
         settings = newSettings;
+    }
+
+    /** Sets the audit log of the next start. */
+    public void setAuditLog(AuditLog newAuditLog) {
+        auditLog = newAuditLog;
     }
 
     /** Returns the handle for faults of this server's log. */
@@ -62,7 +68,7 @@ public final class SimulatedMetadataServer extends SimulatedNode {
                         editLog,
                         settings,
                         SimulatedCredentials.SECRETS,
-                        AuditLog.NONE));
+                        auditLog));
         loop.execute(server::start);
     }
 }
