@@ -6,7 +6,9 @@
 - **Cause:** Only a change of the container required a split. A player selects its streams and decoders from the first tables of a file.
 - **Fix:** `KeyFrameFinder` requires a split if a key frame's PID or codec differs from the previous key frame's, and the tables have
   [removed](removed-video-stream-blocks-roll-over.md) that stream. A dropout, a damaged table or a repeated one therefore starts no file.
-- **Not covered:** A change of the other streams, such as the audio codec beside unchanged video, starts no file. Nor does a change within the last
-  read of a stopping `record`, as for MP4 in `EncoderRestartDuringStopTest`.
+- **A bug of that fix:** An independent, model-run test removed the video and let it return. It then landed in the audio-only file, where ffmpeg did not select it.
+  Video that joins tables without any now starts a file too (`splitsWhereVideoJoinsAudio`).
+- **Open:** A stream or program that joins unchanged video, or a change of the audio codec, starts no file (`splitsWhereAnotherStreamJoinsVideo`, an expected failure).
+  No fix was attempted: the tables of several programs arrive one by one, so an addition looks like the start of a stream.
 - **Cost:** One more file for each such change. The old file ends with the new stream's packets before its first key frame.
 - **Test:** `ProgramChangeTest#splitsAtFirstKeyFrameOfOtherStreams` and `requiresNoSplitIfVideoStreamStays`.

@@ -11,7 +11,7 @@ A [change that widened the bug](restored-file-waits-for-copy-without-target.md) 
 
 **Cost.** None.
 
-**Open.** The later backup lists the higher version, and `PartialReplicas` accepts no sealed replica of another version as a source. The leader knows no extent of a sealed replica, which
-a source needs, so that takes a change of the reports. It was not attempted. A restore of the earlier backup reads all bytes.
+**Open.** The later backup lists the higher version, and `PartialReplicas` accepts no sealed replica of another version as a source. A change of that rule
+affects every read and repair, and was not attempted.
 
 **Tests.** `RestoreTest.secondRestoreFindsReplicasThatTheFirstSealedAtALowerVersion`, and the expected failure `laterBackupFindsReplicasThatARestoreSealedAtALowerVersion`.

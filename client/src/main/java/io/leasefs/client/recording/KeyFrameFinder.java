@@ -136,9 +136,7 @@ final class KeyFrameFinder {
             if (frame.hasTime && !isGroupClosed) {
                 results.expectOverlap(frame.offset, recoveryFrameCount);
             }
-            if (lastKeyFrame != null
-                    && (lastKeyFrame.pid != frame.pid || lastKeyFrame.codec != frame.codec)
-                    && tables.isRemoved(lastKeyFrame.pid, lastKeyFrame.codec)) {
+            if (lastKeyFrame != null && isOfOtherProgram(frame, lastKeyFrame)) {
                 // A player selects its streams and decoders from the first tables of a file.
                 results.requireSplitFrom(frame.offset);
             }
@@ -146,6 +144,16 @@ final class KeyFrameFinder {
             results.addKeyFrame(frame.offset, header, !isFrameStartRefuted);
         }
         frame = null;
+    }
+
+    /** Returns whether the stream of {@code previousKeyFrame} has been removed, or video has joined tables that had none. */
+    private boolean isOfOtherProgram(Frame keyFrame, Frame previousKeyFrame) {
+        boolean hasOtherPid = previousKeyFrame.pid != keyFrame.pid;
+        if (hasOtherPid && keyFrame.codec.isVideo && !previousKeyFrame.codec.isVideo) {
+            return !previousKeyFrame.tablePackets.isEmpty();
+        }
+        return (hasOtherPid || previousKeyFrame.codec != keyFrame.codec)
+                && tables.isRemoved(previousKeyFrame.pid, previousKeyFrame.codec);
     }
 
     /** Another stream has a partial frame at all offsets from {@code firstOffset} on. */

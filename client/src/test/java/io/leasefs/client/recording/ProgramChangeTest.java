@@ -6,6 +6,7 @@ import static io.leasefs.testkit.Clips.MPEG_TS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.testkit.Clips;
+import io.leasefs.testkit.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -39,6 +40,26 @@ class ProgramChangeTest {
         stream.scanInPieces(Clips.encodeClip(2, VIDEO_AND_AUDIO), 1000);
 
         assertScansAsSeparateStream(Clips.encodeClip(3, options));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void splitsWhereVideoJoinsAudio(boolean hadVideo) throws Exception {
+        if (hadVideo) {
+            stream.scanBytes(Clips.encodeClip(2, VIDEO_AND_AUDIO));
+        }
+        stream.scanBytes(Clips.encodeClip(3, " -vn -c:a aac -mpegts_start_pid 257" + MPEG_TS));
+        stream.requiredSplitOffsets.clear();
+
+        assertScansAsSeparateStream(Clips.encodeClip(3, VIDEO_AND_AUDIO));
+    }
+
+    @Test
+    @ExpectedFailure("only a change of the primary stream requires a split")
+    void splitsWhereAnotherStreamJoinsVideo() throws Exception {
+        stream.scanBytes(Clips.encodeClip(2, " -an" + VIDEO_AND_AUDIO), Clips.encodeClip(3, VIDEO_AND_AUDIO));
+
+        assertThat(stream.requiredSplitOffsets).isNotEmpty();
     }
 
     @Test
