@@ -9,8 +9,15 @@ import java.nio.file.Path;
  * leaves the mount if its check starts before the kernel has closed the device, and so fails with ECONNABORTED instead of ENOTCONN.
  */
 record UnmountProcess(Process process) {
-    /** The input ends with this process. A directory that can be opened has no dead mount. */
-    private static final String SCRIPT = "read -r line; true < \"$1\" || exec fusermount3 -uzq -- \"$1\"";
+    /** The input ends with this process. The first open waits until the device is closed, and only a dead mount then gives ENOTCONN. */
+    private static final String SCRIPT = """
+            export LC_ALL=C
+            read -r line
+            true < "$1"
+            case $(true 2>&1 < "$1") in
+                *'not connected') exec fusermount3 -uzq -- "$1"
+            esac
+            """;
 
     /** The child has its own session, so that a signal to this process group does not end it. */
     static UnmountProcess startProcess(Path directory) throws IOException {

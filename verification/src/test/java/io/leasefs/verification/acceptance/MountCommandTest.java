@@ -7,11 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.ObjectArrays;
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.cluster.LocalNode;
+import io.leasefs.cli.common.ProcessStat;
 import io.leasefs.client.CreateOptions;
 import io.leasefs.client.LeaseFsOutputStream;
 import io.leasefs.testkit.SeededContent;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -150,6 +152,36 @@ class MountCommandTest {
             waitUntil(
                     "the directory is unmounted",
                     () -> !Files.readString(Path.of("/proc/mounts")).contains(directory.toString()));
+        } finally {
+            new ProcessBuilder("fusermount3", "-uzq", directory.toString())
+                    .start()
+                    .waitFor();
+        }
+    }
+
+    @Test
+    void killKeepsLaterMountWhoseRootCannotBeOpened(@TempDir Path directory) throws Exception {
+        cluster.writeFile("/earlier/file", new SeededContent(10), 10);
+        cluster.writeFile("/later/file", new SeededContent(10), 10);
+        RunningCommand earlier = startMount(directory, "/earlier", "10MiB");
+        List<ProcessHandle> children =
+                ProcessHandle.of(earlier.getPid()).orElseThrow().children().toList();
+        assertThat(children).isNotEmpty();
+        // The open file keeps the earlier process alive after its mount is detached.
+        try (var _ = new RandomAccessFile(directory.resolve("file").toFile(), "r")) {
+            runProgram("fusermount3", "-uz", directory.toString());
+            startMount(directory, "/later", "10MiB");
+            cluster.client().renamePath("/later", "/renamed-later", false);
+
+            earlier.sendSignal("KILL");
+            waitUntil(
+                    "the children of the earlier process have exited",
+                    () -> children.stream()
+                            .allMatch(child -> ProcessStat.readStat(child.pid())
+                                    .map(ProcessStat::isZombie)
+                                    .orElse(true)));
+
+            assertThat(Files.readString(Path.of("/proc/mounts"))).contains(directory.toString());
         } finally {
             new ProcessBuilder("fusermount3", "-uzq", directory.toString())
                     .start()
