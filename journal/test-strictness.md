@@ -38,4 +38,4 @@ An independent, model-run review found three by reading. None had failed in a ru
 - `OutagePageTest.gatewayThatStopsDuringItsStartIsNotListed`: a gateway abandons its last heartbeat after 5 s, which here includes its first TLS handshakes.
   The test repeats a slower stop that a member has missed. Every attempt must be a regular stop.
 - `MonitoringServerTest`: an election between two requests could hide the leader's series. The test waits for a response from a leader with a complete view.
-- `GatewayProcessTest.ownPauseTimesOutNoConnection`: an upload could time out before its first byte, which the test then waited for. That byte now precedes the other connection's handshake.
+- `GatewayPauseTest.ownPauseTimesOutNoConnection`: an upload could time out before its first byte, which the test then waited for. That byte now precedes the other connection's handshake.

@@ -18,4 +18,4 @@ lease recovery (30 s), for an earlier version of a manifest (60 s), and for the 
 
 **Not changed.** `drain.timeout` limits the gateway's own stop, which a service manager times too, so it includes a pause.
 
-**Tests.** `GatewayProcessTest.ownPauseDoesNotCountAsIdleTime` and `PauseDetectorTest`.
+**Tests.** `GatewayPauseTest.ownPauseDoesNotCountAsIdleTime` and `PauseDetectorTest`.

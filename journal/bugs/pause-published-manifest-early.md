@@ -9,4 +9,4 @@
 
 **Cost.** After a pause, a manifest may wait for the rest of the 5 s.
 
-**Test.** `GatewayProcessTest.manifestWaitsForSegmentAfterOwnPause`.
+**Test.** `GatewayPauseTest.manifestWaitsForSegmentAfterOwnPause`.

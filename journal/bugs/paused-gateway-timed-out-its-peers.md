@@ -15,4 +15,4 @@ while they last; the limits on the number of connections still apply. Each HTTP 
 
 **Not changed.** Beyond `max.requests` idle connections the oldest is still closed without a look at its input. That was only read, not reproduced.
 
-**Tests.** `GatewayProcessTest.ownPauseTimesOutNoConnection` and `PauseDetectorTest`.
+**Tests.** `GatewayPauseTest.ownPauseTimesOutNoConnection` and `PauseDetectorTest`.

@@ -1,6 +1,7 @@
 package io.leasefs.verification.gateway;
 
 import static io.leasefs.testkit.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.cli.cluster.ClusterSettings;
 import io.leasefs.cli.cluster.LocalCluster;
@@ -26,6 +27,10 @@ final class GatewayFixture extends GatewayClient implements AutoCloseable {
     private final String defaultConfig;
 
     GatewayFixture(boolean hasTls) throws IOException {
+        this(hasTls, Duration.ofSeconds(10));
+    }
+
+    GatewayFixture(boolean hasTls, Duration leaseTimeout) throws IOException {
         LocalCluster nodes = LocalCluster.createTemporary(
                 LocalCluster.TEMPORARY_DIRECTORY,
                 ClusterSettings.DEFAULT
@@ -34,7 +39,7 @@ final class GatewayFixture extends GatewayClient implements AutoCloseable {
                         .withChunkServerCount(3)
                         .withGatewayCount(2)
                         .withChunkSizeBytes(4 << 20)
-                        .withLeaseTimeout(Duration.ofSeconds(10)));
+                        .withLeaseTimeout(leaseTimeout));
         TestCluster newCluster = TestCluster.connectTo(nodes);
         super(
                 newCluster.client(),
@@ -82,6 +87,13 @@ final class GatewayFixture extends GatewayClient implements AutoCloseable {
             return true;
         } catch (ConnectException _) {
             return false;
+        }
+    }
+
+    /** Asserts that the first gateway has logged neither the token nor a stack trace. */
+    void checkLogAndClose() throws IOException {
+        try (var _ = this) {
+            assertThat(Files.readString(node.getLogFile())).doesNotContain(token, "\tat ");
         }
     }
 

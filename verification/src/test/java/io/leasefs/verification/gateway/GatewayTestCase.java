@@ -1,9 +1,6 @@
 package io.leasefs.verification.gateway;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.io.IOException;
-import java.nio.file.Files;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.AfterParameterizedClassInvocation;
 import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
@@ -28,8 +25,6 @@ abstract class GatewayTestCase {
 
     @AfterParameterizedClassInvocation(injectArguments = false)
     static void checkLogAndStopCluster() throws IOException {
-        try (GatewayFixture fixture = gateway) {
-            assertThat(Files.readString(fixture.node.getLogFile())).doesNotContain(fixture.token, "\tat ");
-        }
+        gateway.checkLogAndClose();
     }
 }
