@@ -6,4 +6,6 @@
 
 **Fix.** The mistake also lists `availability` and `liveness`. The durability check still catches it: of the 14 failing seeds up to 529, six violate `P1-durability`.
 
+An independent, model-run review noted that nothing then required that check. `damaged-replica-bounds-reported-flush` also ignores the heartbeat, and has the old list. It violates `P1-durability` at seed 29.
+
 **Cost.** None.
