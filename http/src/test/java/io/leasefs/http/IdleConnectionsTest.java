@@ -2,9 +2,13 @@ package io.leasefs.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leasefs.testkit.ExpectedFailure;
+import java.io.IOException;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.eclipse.jetty.io.AbstractConnection;
 import org.eclipse.jetty.io.ByteArrayEndPoint;
 import org.eclipse.jetty.io.EndPoint;
@@ -12,8 +16,16 @@ import org.eclipse.jetty.util.thread.ScheduledExecutorScheduler;
 import org.junit.jupiter.api.Test;
 
 final class IdleConnectionsTest {
-    private final IdleConnections idleConnections =
-            new IdleConnections(new PauseDetector(() -> 0, new ScheduledExecutorScheduler()), Duration.ofHours(1), 2);
+    private long nowNanos;
+    private final List<Runnable> scheduledChecks = new ArrayList<>();
+    private final PauseDetector detector = new PauseDetector(() -> nowNanos, new ScheduledExecutorScheduler() {
+        @Override
+        public Task schedule(Runnable check, long delay, TimeUnit unit) {
+            scheduledChecks.add(check);
+            return () -> scheduledChecks.remove(check);
+        }
+    });
+    private final IdleConnections idleConnections = new IdleConnections(detector, Duration.ofSeconds(5), 2);
 
     @Test
     void closesTheFirstAcceptedConnectionWhateverTheOrderOfOpening() throws Exception {
@@ -25,6 +37,33 @@ final class IdleConnectionsTest {
             List<EndPoint> endPoints = List.of(openConnection(third), openConnection(first), openConnection(second));
 
             assertThat(endPoints).map(EndPoint::isOpen).containsExactly(true, false, true);
+        }
+    }
+
+    @Test
+    void closesSilentConnectionAfterOnePause() throws IOException {
+        assertTimeoutWithPauses(100);
+    }
+
+    @Test
+    @ExpectedFailure("a timeout starts again after every pause, so repeated pauses keep a silent connection open")
+    void closesSilentConnectionBetweenRepeatedPauses() throws IOException {
+        assertTimeoutWithPauses(16);
+    }
+
+    /** Runs 100 ticks of the detector. The first of every {@code pauseIntervalTicks} is a pause. */
+    private void assertTimeoutWithPauses(int pauseIntervalTicks) throws IOException {
+        try (var channel = SocketChannel.open()) {
+            EndPoint endPoint = openConnection(channel);
+
+            for (int tick = 0; tick < 100 && endPoint.isOpen(); tick++) {
+                nowNanos += TimeUnit.MILLISECONDS.toNanos(tick % pauseIntervalTicks == 0 ? 1200 : 250);
+                scheduledChecks.removeFirst().run();
+            }
+
+            assertThat(endPoint.isOpen())
+                    .as("is open after 25 s of running time")
+                    .isFalse();
         }
     }
 
