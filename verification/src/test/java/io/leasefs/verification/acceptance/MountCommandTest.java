@@ -10,6 +10,7 @@ import io.leasefs.cli.cluster.LocalNode;
 import io.leasefs.cli.common.ProcessStat;
 import io.leasefs.client.CreateOptions;
 import io.leasefs.client.LeaseFsOutputStream;
+import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.SeededContent;
 import java.io.IOException;
 import java.io.InputStream;
@@ -230,6 +231,28 @@ class MountCommandTest {
         cluster.commands()
                 .runCommand("mount", localDirectory.toString(), "--path", "/plain")
                 .assertFailure("/plain is not a directory");
+    }
+
+    @Test
+    @ExpectedFailure("a signal unmounts the directory by its path, even if another mount has replaced the detached one")
+    void signalToDetachedMountKeepsItsSuccessor(@TempDir Path directory) throws Exception {
+        RunningCommand detached = startMount(directory, "/", "10MiB");
+        // The working directory of this process keeps the detached mount's process running.
+        Process user = new ProcessBuilder("cat").directory(directory.toFile()).start();
+        try {
+            runProgram("fusermount3", "-uz", directory.toString());
+            startMount(directory, "/", "10MiB");
+
+            detached.sendSignal("TERM");
+            detached.waitForExit();
+
+            assertThat(Files.readString(Path.of("/proc/mounts"))).contains(directory.toString());
+        } finally {
+            user.destroyForcibly();
+            new ProcessBuilder("fusermount3", "-uzq", directory.toString())
+                    .start()
+                    .waitFor();
+        }
     }
 
     private static RunningCommand startMount(Path directory, String path, String cacheLimit, String... options)
