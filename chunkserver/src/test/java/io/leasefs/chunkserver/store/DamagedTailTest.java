@@ -272,6 +272,23 @@ final class DamagedTailTest {
     }
 
     @Test
+    @ExpectedFailure("a full packet with a zeroed header counts as no flush point, so a recovery drops two flushes")
+    void countsFullFlushWithZeroedHeaderInHoleOfReorderedWrite() throws IOException {
+        countsFlushPointInHoleOfReorderedWrite(Packets.MAX_PAYLOAD_BYTES, true, 0, false);
+    }
+
+    @Test
+    void ignoresPacketsOfOtherFileInPayloadOfTornWrite() throws IOException {
+        assertTornWriteHasNoLaterExtent(TestPackets.FILE_ID + 1);
+    }
+
+    @Test
+    @ExpectedFailure("a torn packet hides the packets in its payload only if the first one repeats its offset")
+    void ignoresPacketsFromLowerOffsetInPayloadOfTornWrite() throws IOException {
+        assertTornWriteHasNoLaterExtent(TestPackets.FILE_ID);
+    }
+
+    @Test
     void ignoresPacketInPayloadOfPacketThatIsCutShort() throws IOException {
         writeNestedPacket(StoreType.FILE, false);
         ByteBuffer.wrap(storedBytes).putShort(packetPosition + Packets.LENGTH_INDEX + 1, (short) LAST_PAYLOAD_BYTES);
@@ -325,6 +342,35 @@ final class DamagedTailTest {
 
         assertThat(loadWithBytes(packetPosition, packets.array()).getDamage().getLaterExtentsCount())
                 .isEqualTo(holeCount);
+    }
+
+    /** A write of two packets is torn after two nested ones, of which the second has the outer packet's offset. */
+    private void assertTornWriteHasNoLaterExtent(long nestedFileId) throws IOException {
+        UnsealedReplica replica = createReplica(StoreType.FILE);
+        appendPacket(replica, createRandomBytes(FIRST_PAYLOAD_BYTES), true);
+        int nestedPayloadBytes = Packets.HEADER_BYTES;
+        int nestedBytes = Packets.HEADER_BYTES + nestedPayloadBytes;
+        byte[] payload = createRandomBytes(LAST_PAYLOAD_BYTES);
+        for (int index = 0; index < 2; index++) {
+            long offset = FIRST_PAYLOAD_BYTES + (index - 1L) * nestedPayloadBytes;
+            Packets.setHeader(
+                    Unpooled.wrappedBuffer(payload),
+                    index * nestedBytes,
+                    nestedFileId,
+                    offset,
+                    nestedPayloadBytes,
+                    true);
+        }
+        byte[] tornPacket = appendPacket(replica, payload, false);
+        byte[] lastPacket = appendPacket(replica, createRandomBytes(LAST_PAYLOAD_BYTES), true);
+        locatePacket(StoreType.FILE, tornPacket);
+        int tornPosition = packetPosition + Packets.HEADER_BYTES + 2 * nestedBytes;
+        Arrays.fill(storedBytes, tornPosition, endPosition + lastPacket.length, (byte) 0);
+
+        assertThat(loadWithBytes(0, storedBytes).getDamage())
+                .satisfiesAnyOf(
+                        damage -> assertThat(damage).isNull(),
+                        damage -> assertThat(damage.getLaterExtentsList()).isEmpty());
     }
 
     /** The empty packet's checksum is always damaged, and the packet after it is always intact. */
