@@ -39,6 +39,10 @@ class DelayedCommandTest extends ScenarioFixture {
 
     @Test
     void delayedDecommissionDoesNotUndoRecommission() throws IOException {
+        assertDelayedDecommissionHasNoEffect();
+    }
+
+    private void assertDelayedDecommissionHasNoEffect() throws IOException {
         String name = cluster.getChunkServers().getFirst().toString();
         MessageRule delay = holdNextCommand();
         runAdminCommand(AdminRequest.newBuilder().setDecommissionServerName(name));
@@ -61,7 +65,7 @@ class DelayedCommandTest extends ScenarioFixture {
         }
         runForSeconds(5);
 
-        delayedDecommissionDoesNotUndoRecommission();
+        assertDelayedDecommissionHasNoEffect();
 
         assertThat(auditLog.events())
                 .filteredOn(event -> event.failure() == null)
