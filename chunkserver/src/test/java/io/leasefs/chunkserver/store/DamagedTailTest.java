@@ -260,6 +260,11 @@ final class DamagedTailTest {
     })
     void countsFlushPointInHoleOfReorderedWrite(
             int payloadBytes, boolean isFlushPoint, int zeroIndex, boolean mayBeReorderedWrite) throws IOException {
+        assertMayBeReorderedWrite(payloadBytes, isFlushPoint, zeroIndex, mayBeReorderedWrite);
+    }
+
+    private void assertMayBeReorderedWrite(
+            int payloadBytes, boolean isFlushPoint, int zeroIndex, boolean mayBeReorderedWrite) throws IOException {
         UnsealedReplica replica = createReplica(StoreType.FILE);
         appendPacket(replica, createRandomBytes(FIRST_PAYLOAD_BYTES), true);
         byte[] damagedPacket = appendPacket(replica, createRandomBytes(payloadBytes), isFlushPoint);
@@ -274,7 +279,7 @@ final class DamagedTailTest {
     @Test
     @ExpectedFailure("a full packet with a zeroed header counts as no flush point, so a recovery drops two flushes")
     void countsFullFlushWithZeroedHeaderInHoleOfReorderedWrite() throws IOException {
-        countsFlushPointInHoleOfReorderedWrite(Packets.MAX_PAYLOAD_BYTES, true, 0, false);
+        assertMayBeReorderedWrite(Packets.MAX_PAYLOAD_BYTES, true, 0, false);
     }
 
     @Test
