@@ -56,7 +56,6 @@ final class RestoredChunks {
                 .filter(replica -> !file.isOfOtherLease(replica.getVersion()))
                 .filter(replica ->
                         replica.getState() == ReplicaState.SEALED || replica.getState() == ReplicaState.CORRUPT)
-                .filter(replica -> !isReplacedByRebuiltReplica(replica, replicas))
                 .toList();
         OptionalLong sealedVersion = selectSealedVersion(sealedReplicas, pipelineVersion, interruptedEpoch);
         if (sealedVersion.isPresent()) {
@@ -80,21 +79,6 @@ final class RestoredChunks {
             current.recordLossOfSealedReplicas();
         }
         return needsPipeline(current, chunk, replicas) ? current.extendToPipeline(pipelineVersion, chunk) : current;
-    }
-
-    /**
-     * Returns whether an earlier restore has put an intact replica of the same lease in the place of {@code replica}. Its
-     * server then answers no query for {@code replica}, although that can have the higher version.
-     */
-    private static boolean isReplacedByRebuiltReplica(TrackedReplica replica, List<TrackedReplica> replicas) {
-        return replica.isDuplicate()
-                && replica.getState() == ReplicaState.CORRUPT
-                && replicas.stream()
-                        .anyMatch(primary -> primary.stream().equals(replica.stream())
-                                && !primary.isDuplicate()
-                                && primary.getState() == ReplicaState.SEALED
-                                && getEpochGeneration(primary.getVersion()) == getEpochGeneration(replica.getVersion())
-                                && !ChunkVersions.areOfDifferentLeases(primary.getVersion(), replica.getVersion()));
     }
 
     /**
