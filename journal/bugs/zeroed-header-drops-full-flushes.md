@@ -6,5 +6,6 @@ from its header on, on all three servers. The file closed after the 28th. Flushe
 **Cause.** `PacketScanner` assumes that a full packet without a usable header ends no flush, so the hole looks like one write that a power loss stored out of order. By reading, a longer range of zeros drops more such flushes.
 
 **Still open.** No fix was attempted. The flag is lost with the header. Counting every such packet as a flush would make a recovery wait for an operator after a reordered write of one large flush.
+The bug came with [that rule](power-loss-with-reordered-write-blocked-recovery.md), before which such a file waited. The rule stays, because a power loss is within P1, and the same damage on three servers is not.
 
 **Test.** `DamagedTailTest.countsFullFlushWithZeroedHeaderInHoleOfReorderedWrite`, an expected failure.
