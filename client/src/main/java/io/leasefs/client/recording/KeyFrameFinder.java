@@ -27,6 +27,7 @@ final class KeyFrameFinder {
             boolean isKeyFrame,
             boolean hasTime,
             ByteString tablePackets,
+            boolean areStreamsKnown,
             int pid,
             int continuityCounter,
             PacketLayout layout) {}
@@ -76,6 +77,7 @@ final class KeyFrameFinder {
                 isKeyFrame,
                 time >= 0,
                 tables.getPackets(),
+                tables.areStreamsKnown(),
                 packet.getPid(),
                 packet.getContinuityCounter(),
                 layout);
@@ -150,7 +152,7 @@ final class KeyFrameFinder {
     private boolean isOfOtherProgram(Frame keyFrame, Frame previousKeyFrame) {
         boolean hasOtherPid = previousKeyFrame.pid != keyFrame.pid;
         if (hasOtherPid && keyFrame.codec.isVideo && !previousKeyFrame.codec.isVideo) {
-            return !previousKeyFrame.tablePackets.isEmpty();
+            return previousKeyFrame.areStreamsKnown;
         }
         return (hasOtherPid || previousKeyFrame.codec != keyFrame.codec)
                 && tables.isRemoved(previousKeyFrame.pid, previousKeyFrame.codec);

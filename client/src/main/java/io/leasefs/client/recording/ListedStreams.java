@@ -50,6 +50,12 @@ final class ListedStreams {
         return !removedEntries.isEmpty() && removedEntries.contains(new Entry(pid, codec));
     }
 
+    /** Returns whether each program has had its table, or a table has already removed a stream. */
+    boolean isKnown() {
+        return !removedEntries.isEmpty()
+                || (!programs.isEmpty() && entriesByProgram.keySet().containsAll(programs));
+    }
+
     boolean hasVideo() {
         return entriesByProgram.values().stream().flatMap(Set::stream).anyMatch(entry -> entry.codec.isVideo);
     }

@@ -85,6 +85,11 @@ final class ProgramTables {
         return listedStreams.isRemoved(pid, codec);
     }
 
+    /** Returns false while the first tables may still be arriving, so that a further stream is no change. */
+    boolean areStreamsKnown() {
+        return listedStreams.isKnown();
+    }
+
     boolean hasVideo() {
         return hasVideo;
     }

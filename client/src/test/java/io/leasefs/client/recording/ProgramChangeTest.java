@@ -55,6 +55,21 @@ class ProgramChangeTest {
     }
 
     @Test
+    void requiresNoSplitIfAudioPrecedesTheFirstProgramMap() throws Exception {
+        byte[] audioClip = Clips.encodeClip(2, " -vn -c:a aac -mpegts_start_pid 257" + MPEG_TS);
+        List<Integer> tableOffsets = findProgramMaps(audioClip);
+        for (int offset = 0; offset < audioClip.length; offset += PACKET_BYTES) {
+            if (!tableOffsets.contains(offset)) {
+                stream.scanBytes(Arrays.copyOfRange(audioClip, offset, offset + PACKET_BYTES));
+            }
+        }
+
+        stream.scanBytes(Clips.encodeClip(3, VIDEO_AND_AUDIO));
+
+        assertThat(stream.requiredSplitOffsets).isEmpty();
+    }
+
+    @Test
     @ExpectedFailure("only a change of the primary stream requires a split")
     void splitsWhereAnotherStreamJoinsVideo() throws Exception {
         stream.scanBytes(Clips.encodeClip(2, " -an" + VIDEO_AND_AUDIO), Clips.encodeClip(3, VIDEO_AND_AUDIO));
