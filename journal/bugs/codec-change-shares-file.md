@@ -9,6 +9,8 @@
 - **A bug of that fix:** An independent, model-run test removed the video and let it return. It then landed in the audio-only file, where ffmpeg did not select it.
   Video that joins tables without any now starts a file too (`splitsWhereVideoJoinsAudio`). A further test showed a needless first file if audio came between the
   first PAT and the video's PMT, so the rule applies only once all tables have arrived (`requiresNoSplitIfAudioPrecedesTheFirstProgramMap`).
+  A third showed that a program without a PMT then suspended the rule, so a repeated PMT also ends that wait, for good (`splitsWhereVideoJoinsAudioWhoseSecondProgramHasNoTable`).
+  Video whose first PMT comes later than that counts as added.
 - **Open:** A stream or program that joins unchanged video, or a change of the audio codec, starts no file (`splitsWhereAnotherStreamJoinsVideo`, an expected failure).
   No fix was attempted: the tables of several programs arrive one by one, so an addition looks like the start of a stream.
 - **Cost:** One more file for each such change. The old file ends with the new stream's packets before its first key frame.

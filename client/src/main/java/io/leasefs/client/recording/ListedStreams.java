@@ -18,6 +18,7 @@ final class ListedStreams {
     private final Map<Integer, Set<Entry>> entriesByProgram = new HashMap<>();
     private final Set<Entry> removedEntries = new HashSet<>();
     private Set<Integer> programs = Set.of();
+    private boolean isKnown;
 
     void setPrograms(Set<Integer> newPrograms) {
         programs = newPrograms;
@@ -30,7 +31,8 @@ final class ListedStreams {
             return false;
         }
         var previousEntries = new HashSet<>(entriesByProgram.getOrDefault(program, Set.of()));
-        entriesByProgram.put(program, entries);
+        boolean isRepeated = entriesByProgram.put(program, entries) != null;
+        isKnown |= isRepeated || entriesByProgram.keySet().containsAll(programs);
         // The streams of a former program may reappear in a program whose table has not arrived yet.
         if (entriesByProgram.size() > programs.size()
                 && entriesByProgram.keySet().containsAll(programs)) {
@@ -50,10 +52,9 @@ final class ListedStreams {
         return !removedEntries.isEmpty() && removedEntries.contains(new Entry(pid, codec));
     }
 
-    /** Returns whether each program has had its table, or a table has already removed a stream. */
+    /** Returns whether the first tables have arrived: one of each program at some time, or two of one program. */
     boolean isKnown() {
-        return !removedEntries.isEmpty()
-                || (!programs.isEmpty() && entriesByProgram.keySet().containsAll(programs));
+        return isKnown;
     }
 
     boolean hasVideo() {

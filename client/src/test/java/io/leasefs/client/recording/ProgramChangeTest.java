@@ -55,6 +55,19 @@ class ProgramChangeTest {
     }
 
     @Test
+    void splitsWhereVideoJoinsAudioWhoseSecondProgramHasNoTable() throws Exception {
+        byte[] clip = Clips.encodeClip(
+                3, " -map 0:a -map 0:a -program st=0 -program st=1 -c:a aac -mpegts_start_pid 257" + MPEG_TS);
+        for (int offset = 0; offset < clip.length; offset += PACKET_BYTES) {
+            if (ByteBuffer.wrap(clip).getShort(offset + 1) != (0x4000 | (PMT_PID + 1))) {
+                stream.scanBytes(Arrays.copyOfRange(clip, offset, offset + PACKET_BYTES));
+            }
+        }
+
+        assertScansAsSeparateStream(Clips.encodeClip(3, VIDEO_AND_AUDIO));
+    }
+
+    @Test
     void requiresNoSplitIfAudioPrecedesTheFirstProgramMap() throws Exception {
         byte[] audioClip = Clips.encodeClip(2, " -vn -c:a aac -mpegts_start_pid 257" + MPEG_TS);
         List<Integer> tableOffsets = findProgramMaps(audioClip);
