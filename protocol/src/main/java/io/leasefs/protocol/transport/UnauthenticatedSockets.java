@@ -145,7 +145,12 @@ final class UnauthenticatedSockets {
         public void handlerRemoved(ChannelHandlerContext context) {
             removeSocket(this);
             if (timeout != null) {
-                timeout.cancel(false);
+                try {
+                    timeout.cancel(false);
+                } catch (RejectedExecutionException error) {
+                    // The timer belongs to the accepting loop, which can shut down after the socket has moved to
+                    // another.
+                }
             }
         }
 
