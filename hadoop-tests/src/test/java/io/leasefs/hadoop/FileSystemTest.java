@@ -421,8 +421,8 @@ final class FileSystemTest {
             admin.revokeToken("revoked");
 
             assertThatThrownBy(jobFileSystem::getStatus).isInstanceOf(AccessControlException.class);
-            // The chunk servers learn of the revocation after the leader.
-            LambdaTestUtils.eventually(60_000, 10, () -> {
+            // A grant expires up to 60 s after a chunk server has learned of the revocation, which takes time too.
+            LambdaTestUtils.eventually(90_000, 10, () -> {
                 input.unbuffer();
                 assertThatThrownBy(() -> input.read(0, new byte[1], 0, 1)).isInstanceOf(AccessControlException.class);
             });
