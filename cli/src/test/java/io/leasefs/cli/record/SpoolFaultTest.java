@@ -249,13 +249,14 @@ class SpoolFaultTest extends SimulatedRecorder {
                 .endsWith(frames.subList(50, STEP_COUNT).toArray(String[]::new));
     }
 
-    /** The sample's recorder was killed in an outage, after two roll-overs and inside a fragment. */
-    @Test
-    void continuesSpoolOfVersion1() throws Exception {
+    /** Each sample's recorder was killed in an outage, after two roll-overs and three quarters of its input. */
+    @ParameterizedTest
+    @ValueSource(strings = {"0.2.0", "0.3.0-mp4", "0.3.0-mpegts", "0.3.0-matroska"})
+    void continuesReleasedSpool(String sampleName) throws Exception {
         stopRecorder();
         MoreFiles.deleteDirectoryContents(directory.resolve("spool"), RecursiveDeleteOption.ALLOW_INSECURE);
-        try (var archive =
-                new ZipInputStream(requireNonNull(getClass().getResourceAsStream("/stored-spools/0.2.0.zip")))) {
+        try (var archive = new ZipInputStream(
+                requireNonNull(getClass().getResourceAsStream("/stored-spools/" + sampleName + ".zip")))) {
             for (ZipEntry entry; (entry = archive.getNextEntry()) != null; ) {
                 Files.copy(archive, directory.resolve(entry.getName()));
             }
