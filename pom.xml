@@ -20,6 +20,7 @@
     <module>metadata</module>
     <module>chunkserver</module>
     <module>testkit-servers</module>
+    <module>media</module>
     <module>client</module>
     <module>simulator</module>
     <module>http</module>

@@ -22,6 +22,11 @@
     </dependency>
     <dependency>
       <groupId>io.leasefs</groupId>
+      <artifactId>leasefs-media</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.leasefs</groupId>
       <artifactId>leasefs-testkit-servers</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

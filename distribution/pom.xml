@@ -53,12 +53,12 @@
                 <delete dir="${repository}"/>
                 <copy file="../pom.xml" tofile="${repository}/leasefs-parent/${release}/leasefs-parent-${release}.pom"/>
                 <copy todir="${repository}">
-                  <fileset dir=".." includes="protocol/pom.xml client/pom.xml hadoop/dependency-reduced-pom.xml"/>
+                  <fileset dir=".." includes="protocol/pom.xml media/pom.xml client/pom.xml hadoop/dependency-reduced-pom.xml"/>
                   <regexpmapper from="^(\w+)/" to="leasefs-\1/${release}/leasefs-\1-${release}.pom"/>
                 </copy>
                 <copy todir="${repository}">
                   <fileset dir=".." includes="*/target/leasefs-*-${release}.jar"/>
-                  <regexpmapper from="^(protocol|client|hadoop)/target/(.*)" to="leasefs-\1/${release}/\2"/>
+                  <regexpmapper from="^(protocol|media|client|hadoop)/target/(.*)" to="leasefs-\1/${release}/\2"/>
                 </copy>
                 <checksum algorithm="SHA-1" fileext=".sha1">
                   <fileset dir="${repository}"/>

@@ -81,6 +81,10 @@
                   <shadedPattern>${shaded.package}.io.leasefs.client</shadedPattern>
                 </relocation>
                 <relocation>
+                  <pattern>io.leasefs.media</pattern>
+                  <shadedPattern>${shaded.package}.io.leasefs.media</shadedPattern>
+                </relocation>
+                <relocation>
                   <pattern>io.leasefs.protocol</pattern>
                   <shadedPattern>${shaded.package}.io.leasefs.protocol</shadedPattern>
                 </relocation>

@@ -1,8 +1,8 @@
 package io.leasefs.gateway;
 
-import static io.leasefs.client.recording.SyntheticContainers.createFragment;
-import static io.leasefs.client.recording.SyntheticContainers.createMp4Header;
 import static io.leasefs.gateway.GatewayClient.getHeader;
+import static io.leasefs.media.SyntheticContainers.createFragment;
+import static io.leasefs.media.SyntheticContainers.createMp4Header;
 import static io.leasefs.testkit.Conditions.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;

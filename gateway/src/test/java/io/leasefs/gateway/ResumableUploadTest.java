@@ -1,12 +1,12 @@
 package io.leasefs.gateway;
 
-import static io.leasefs.client.recording.SyntheticContainers.createFragment;
-import static io.leasefs.client.recording.SyntheticContainers.createMp4Header;
-import static io.leasefs.client.recording.SyntheticContainers.createPacket;
-import static io.leasefs.client.recording.SyntheticContainers.createPesPackets;
-import static io.leasefs.client.recording.SyntheticContainers.createTablePacket;
 import static io.leasefs.gateway.GatewayClient.getHeader;
 import static io.leasefs.gateway.TusRequests.getOffset;
+import static io.leasefs.media.SyntheticContainers.createFragment;
+import static io.leasefs.media.SyntheticContainers.createMp4Header;
+import static io.leasefs.media.SyntheticContainers.createPacket;
+import static io.leasefs.media.SyntheticContainers.createPesPackets;
+import static io.leasefs.media.SyntheticContainers.createTablePacket;
 import static io.leasefs.testkit.Conditions.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -2,8 +2,8 @@ package io.leasefs.cli.record;
 
 import io.leasefs.cli.wire.SegmentRecord;
 import io.leasefs.cli.wire.SpoolPosition;
-import io.leasefs.client.recording.ContainerFormat;
-import io.leasefs.client.recording.EntryPoint;
+import io.leasefs.media.ContainerFormat;
+import io.leasefs.media.EntryPoint;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.leasefs.cli.record;
 
-import io.leasefs.client.recording.ContainerFormat;
+import io.leasefs.media.ContainerFormat;
 import java.time.Duration;
 
 /**

@@ -1,7 +1,10 @@
 package io.leasefs.client.recording;
 
+import static io.leasefs.media.BoundaryScanner.MAX_TAIL_BYTES;
+
 import io.leasefs.client.LeaseFsOutputStream;
 import io.leasefs.client.runtime.Failures;
+import io.leasefs.media.BoundaryScanner;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
@@ -14,14 +17,12 @@ import java.util.zip.CRC32C;
  * writes and closes, and any thread may call {@link #startFlush}.
  *
  * <p>The bytes after the last boundary, the tail, are withheld from the file, so that a flush is possible at any time.
- * When the tail exceeds {@link #MAX_TAIL_BYTES}, its boundary is flushed at once and the tail is written without a
+ * When the tail exceeds {@link BoundaryScanner#MAX_TAIL_BYTES}, its boundary is flushed at once and the tail is written without a
  * flush point. So the memory does not depend on the size of a fragment.
  *
  * <p>Invariant: either {@code writtenOffset == boundary}, or a flush at {@code boundary} has been started.
  */
 public final class RecordingWriter {
-    static final int MAX_TAIL_BYTES = 128 << 10;
-
     private final LeaseFsOutputStream output;
     private final Consumer<CompletableFuture<Long>> flushListener;
     private final BoundaryScanner scanner;
@@ -120,7 +121,7 @@ public final class RecordingWriter {
         flushOffset = Long.MAX_VALUE;
     }
 
-    /** Leaves at most {@link #MAX_TAIL_BYTES}, or the scanner's lookahead, in {@code tail} and {@code source}. */
+    /** Leaves at most {@link BoundaryScanner#MAX_TAIL_BYTES}, or the scanner's lookahead, in {@code tail} and {@code source}. */
     private synchronized CompletableFuture<?> startWrites(ByteBuffer source) {
         long endOffset = writtenOffset + tail.remaining() + source.remaining();
         if (scanner.getBoundary() > boundary) {

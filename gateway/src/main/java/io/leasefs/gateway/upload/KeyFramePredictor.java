@@ -1,9 +1,9 @@
 package io.leasefs.gateway.upload;
 
 import com.google.protobuf.ByteString;
-import io.leasefs.client.recording.BoundaryScanner;
-import io.leasefs.client.recording.EntryPoint;
-import io.leasefs.client.recording.SplitListener;
+import io.leasefs.media.BoundaryScanner;
+import io.leasefs.media.EntryPoint;
+import io.leasefs.media.SplitListener;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.function.IntConsumer;

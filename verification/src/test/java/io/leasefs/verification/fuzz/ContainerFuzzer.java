@@ -3,11 +3,11 @@ package io.leasefs.verification.fuzz;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.leasefs.client.recording.BoundaryScanner;
-import io.leasefs.client.recording.ContainerFormat;
-import io.leasefs.client.recording.EntryPoint;
-import io.leasefs.client.recording.SplitListener;
-import io.leasefs.client.recording.SyntheticContainers;
+import io.leasefs.media.BoundaryScanner;
+import io.leasefs.media.ContainerFormat;
+import io.leasefs.media.EntryPoint;
+import io.leasefs.media.SplitListener;
+import io.leasefs.media.SyntheticContainers;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

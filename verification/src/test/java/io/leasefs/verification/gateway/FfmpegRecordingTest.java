@@ -11,8 +11,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.client.CreateOptions;
 import io.leasefs.client.FileStatus;
-import io.leasefs.client.recording.BoundaryScanner;
 import io.leasefs.gateway.RawConnection;
+import io.leasefs.media.BoundaryScanner;
 import io.leasefs.verification.acceptance.CommandResult;
 import io.leasefs.verification.acceptance.RunningCommand;
 import io.leasefs.verification.recording.Ffmpeg;

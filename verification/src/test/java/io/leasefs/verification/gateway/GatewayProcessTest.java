@@ -1,9 +1,9 @@
 package io.leasefs.verification.gateway;
 
-import static io.leasefs.client.recording.SyntheticContainers.createFragment;
-import static io.leasefs.client.recording.SyntheticContainers.createMp4Header;
 import static io.leasefs.gateway.GatewayClient.getHeader;
 import static io.leasefs.gateway.TusRequests.getOffset;
+import static io.leasefs.media.SyntheticContainers.createFragment;
+import static io.leasefs.media.SyntheticContainers.createMp4Header;
 import static io.leasefs.testkit.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
