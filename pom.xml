@@ -22,6 +22,7 @@
     <module>testkit-servers</module>
     <module>media</module>
     <module>client</module>
+    <module>recorder</module>
     <module>simulator</module>
     <module>http</module>
     <module>gateway</module>

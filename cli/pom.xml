@@ -16,6 +16,11 @@
     </dependency>
     <dependency>
       <groupId>io.leasefs</groupId>
+      <artifactId>leasefs-recorder</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.leasefs</groupId>
       <artifactId>leasefs-metadata</artifactId>
       <version>${project.version}</version>
     </dependency>
@@ -76,13 +81,6 @@
       </resource>
     </resources>
     <plugins>
-      <plugin>
-        <groupId>io.github.ascopes</groupId>
-        <artifactId>protobuf-maven-plugin</artifactId>
-        <configuration>
-          <ignoreProjectDependencies>true</ignoreProjectDependencies>
-        </configuration>
-      </plugin>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
         <executions>

@@ -3,7 +3,7 @@ package io.leasefs.cli.admin;
 import com.google.protobuf.ByteString;
 import io.leasefs.cli.common.PrivateFiles;
 import io.leasefs.metadata.raft.backup.BackupFile;
-import io.leasefs.metadata.raft.storage.DurableFiles;
+import io.leasefs.protocol.io.DurableFiles;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.ReadBackup;
 import java.io.IOException;

@@ -3,6 +3,7 @@ package io.leasefs.cli.common;
 import io.leasefs.cli.common.StandardOutput.BrokenPipeException;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.config.Units;
+import io.leasefs.protocol.error.ErrorMessages;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.security.Token;
 import java.time.Duration;

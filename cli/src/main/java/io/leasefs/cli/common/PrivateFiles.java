@@ -3,7 +3,7 @@ package io.leasefs.cli.common;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.leasefs.metadata.raft.storage.DurableFiles;
+import io.leasefs.protocol.io.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

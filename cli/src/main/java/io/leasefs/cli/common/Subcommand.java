@@ -1,6 +1,7 @@
 package io.leasefs.cli.common;
 
 import io.leasefs.client.ClientConfig;
+import io.leasefs.protocol.error.ErrorMessages;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;

@@ -6,9 +6,9 @@ import static io.leasefs.protocol.credentials.NodeCredentials.SECRETS_FILE_NAME;
 
 import com.google.common.io.MoreFiles;
 import io.leasefs.cli.common.PrivateFiles;
-import io.leasefs.metadata.raft.storage.DurableFiles;
 import io.leasefs.protocol.config.ConfigException;
 import io.leasefs.protocol.credentials.NodeCredentials;
+import io.leasefs.protocol.io.DurableFiles;
 import io.leasefs.protocol.security.Certificates;
 import io.leasefs.protocol.security.NodeRole;
 import io.leasefs.protocol.security.Token;

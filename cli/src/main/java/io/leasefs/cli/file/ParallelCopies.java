@@ -1,6 +1,6 @@
 package io.leasefs.cli.file;
 
-import io.leasefs.cli.common.ErrorMessages;
+import io.leasefs.protocol.error.ErrorMessages;
 import java.io.IOException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;

@@ -1,11 +1,11 @@
 package io.leasefs.cli.mount;
 
 import io.leasefs.cli.common.ClientCommand;
-import io.leasefs.cli.common.ErrorMessages;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.mount.ClusterFileSystem;
 import io.leasefs.mount.fuse.FuseSession;
 import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.error.ErrorMessages;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Files;

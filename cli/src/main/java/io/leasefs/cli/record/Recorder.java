@@ -1,10 +1,11 @@
 package io.leasefs.cli.record;
 
-import io.leasefs.cli.common.ErrorMessages;
 import io.leasefs.cli.common.StandardOutput;
 import io.leasefs.client.FeedMembership;
 import io.leasefs.client.LeaseFsOutputStream;
 import io.leasefs.client.recording.RecordingWriter;
+import io.leasefs.protocol.error.ErrorMessages;
+import io.leasefs.recorder.SpoolingRecorder;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -81,18 +82,13 @@ final class Recorder {
         if (hasProducerFailed) {
             feed.markInterrupted();
         } else if (hasInputEnded && !isRegularFile && writer.mayEndInsideFrame()) {
-            reportUnconfirmedEnd();
+            SpoolingRecorder.reportUnconfirmedEnd();
         }
         closeOutput(output, hasInputEnded && !hasProducerFailed ? writer::closeAtEnd : () -> closeAtBoundary(writer));
         if (hasProducerFailed) {
             throw new IOException("stdin ended inside a packet, fragment or cluster, so the file ends at the last"
                     + " container boundary; 'leasefs put' stores every byte");
         }
-    }
-
-    static void reportUnconfirmedEnd() {
-        System.err.println("leasefs: stdin ended between two packets of MPEG-TS without a sign of a frame's end;"
-                + " every byte is stored, but the last frame may be partial");
     }
 
     /** Ends the recording before the end of input. Any thread may call it. */

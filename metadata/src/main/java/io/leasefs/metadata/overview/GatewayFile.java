@@ -1,6 +1,6 @@
 package io.leasefs.metadata.overview;
 
-import io.leasefs.metadata.raft.storage.DurableFiles;
+import io.leasefs.protocol.io.DurableFiles;
 import io.leasefs.protocol.wire.NodeStatus;
 import java.io.IOException;
 import java.nio.file.Files;

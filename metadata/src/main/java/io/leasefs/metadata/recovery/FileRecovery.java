@@ -6,13 +6,13 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
 import io.leasefs.metadata.namespace.FileInode;
-import io.leasefs.metadata.overview.FlushTracker;
 import io.leasefs.metadata.recovery.RecoveryDecision.AwaitMembers;
 import io.leasefs.metadata.recovery.RecoveryDecision.BytesMissing;
 import io.leasefs.metadata.recovery.RecoveryDecision.CloseFile;
 import io.leasefs.metadata.recovery.RecoveryDecision.EndUnproven;
 import io.leasefs.metadata.recovery.RecoveryDecision.ReplicasLost;
 import io.leasefs.metadata.repair.CopyScheduler;
+import io.leasefs.metadata.report.FlushTracker;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ReportStream;
 import io.leasefs.metadata.wire.Edit;

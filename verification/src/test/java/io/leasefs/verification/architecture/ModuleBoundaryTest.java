@@ -21,7 +21,9 @@ class ModuleBoundaryTest {
             .withImportOption(location -> !location.contains("-tests.jar"))
             .importPackages(
                     "io.leasefs.protocol",
+                    "io.leasefs.media",
                     "io.leasefs.client",
+                    "io.leasefs.recorder",
                     "io.leasefs.metadata",
                     "io.leasefs.chunkserver",
                     "io.leasefs.http",
@@ -34,8 +36,8 @@ class ModuleBoundaryTest {
     private static final Pattern WIRING_NAMES = Pattern.compile("io\\.leasefs\\.("
             + String.join(
                     "|",
-                    "cli|http|gateway|monitoring|mount",
-                    "protocol\\.(transport|config|credentials|security\\.(Token|Certificates))",
+                    "cli|recorder|http|gateway|monitoring|mount",
+                    "protocol\\.(transport|io|config|credentials|security\\.(Token|Certificates))",
                     "client\\.(ClientConfig|LeaseFsClient|LeaseFsInputStream|BlockingCalls)",
                     "metadata\\.(raft|audit\\.(AuditArchive|AuditFiles|FileAuditLog)|overview\\.GatewayFile|MetadataNode)",
                     "chunkserver\\.volume\\.DirectoryProbe",
@@ -49,15 +51,27 @@ class ModuleBoundaryTest {
     @Test
     void modulesDependOnlyOnProtocol() {
         var architecture = layeredArchitecture().consideringOnlyDependenciesInLayers();
-        for (String module :
-                List.of("protocol", "client", "metadata", "chunkserver", "gateway", "monitoring", "mount", "cli")) {
+        for (String module : List.of(
+                "protocol",
+                "media",
+                "client",
+                "recorder",
+                "metadata",
+                "chunkserver",
+                "gateway",
+                "monitoring",
+                "mount",
+                "cli")) {
             architecture = architecture.layer(module).definedBy("io.leasefs." + module + "..");
         }
         for (String module : List.of("gateway", "metadata", "chunkserver")) {
             architecture = architecture.whereLayer(module).mayOnlyBeAccessedByLayers("monitoring", "cli");
         }
-        architecture =
-                architecture.whereLayer("client").mayOnlyBeAccessedByLayers("gateway", "monitoring", "mount", "cli");
+        architecture = architecture
+                .whereLayer("client")
+                .mayOnlyBeAccessedByLayers("recorder", "gateway", "monitoring", "mount", "cli");
+        architecture = architecture.whereLayer("media").mayNotAccessAnyLayer();
+        architecture = architecture.whereLayer("recorder").mayOnlyBeAccessedByLayers("cli");
         architecture = architecture.whereLayer("monitoring").mayOnlyBeAccessedByLayers("cli");
         architecture.whereLayer("cli").mayNotBeAccessedByAnyLayer().check(PRODUCT_CLASSES);
     }

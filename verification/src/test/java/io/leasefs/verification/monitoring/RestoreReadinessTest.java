@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leasefs.cli.cluster.ClusterSettings;
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.cluster.LocalNode;
-import io.leasefs.metadata.raft.storage.DurableFiles;
+import io.leasefs.protocol.io.DurableFiles;
 import io.leasefs.verification.acceptance.CommandRunner;
 import java.net.http.HttpResponse;
 import org.junit.jupiter.api.Test;

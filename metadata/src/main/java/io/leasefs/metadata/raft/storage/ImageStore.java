@@ -16,6 +16,7 @@ import io.leasefs.metadata.log.LogStateMachine.FrozenImage;
 import io.leasefs.metadata.raft.ImageVerifier;
 import io.leasefs.metadata.raft.jraft.JoinableCopier;
 import io.leasefs.metadata.raft.jraft.VerifiedSnapshotStorage;
+import io.leasefs.protocol.io.DurableFiles;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.FileOutputStream;
@@ -69,7 +70,7 @@ public final class ImageStore extends VerifiedSnapshotStorage {
 
     /** Returns the verified log position and membership of {@code snapshot}. */
     public static SnapshotMeta readPosition(Path snapshot) throws IOException {
-        return SnapshotMeta.parseFrom(DurableFiles.readChecksummedFile(snapshot.resolve(POSITION_FILE)));
+        return SnapshotMeta.parseFrom(ChecksummedFiles.readChecksummedFile(snapshot.resolve(POSITION_FILE)));
     }
 
     public static long parseSnapshotIndex(Path snapshot) {
@@ -135,7 +136,7 @@ public final class ImageStore extends VerifiedSnapshotStorage {
                 new BufferedOutputStream(new SyncingOutputStream(snapshot.resolve(IMAGE_FILE)), BUFFER_BYTES)) {
             image.writeImage(output);
         }
-        DurableFiles.writeChecksummedFile(snapshot.resolve(POSITION_FILE), position.toByteArray());
+        ChecksummedFiles.writeChecksummedFile(snapshot.resolve(POSITION_FILE), position.toByteArray());
     }
 
     /** Verifies the current snapshot, if there is one. */

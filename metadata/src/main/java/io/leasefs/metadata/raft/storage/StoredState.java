@@ -18,6 +18,7 @@ import io.leasefs.metadata.raft.MemberContext;
 import io.leasefs.metadata.raft.RaftSettings;
 import io.leasefs.metadata.wire.LogState;
 import io.leasefs.metadata.wire.ProbeResponse.Condition;
+import io.leasefs.protocol.io.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -231,7 +232,8 @@ public final class StoredState implements JRaftServiceFactory {
         hasLostEntries = isLost;
         try {
             if (isLost) {
-                DurableFiles.writeChecksummedFile(directory.resolve(LOSS_FILE), Ints.toByteArray(generationAfterLoss));
+                ChecksummedFiles.writeChecksummedFile(
+                        directory.resolve(LOSS_FILE), Ints.toByteArray(generationAfterLoss));
             } else {
                 DurableFiles.deletePath(directory.resolve(LOSS_FILE));
             }
@@ -243,7 +245,7 @@ public final class StoredState implements JRaftServiceFactory {
     /** An empty or damaged marker still counts, without a generation. */
     private static int readGenerationAfterLoss(Path file) throws IOException {
         try {
-            byte[] bytes = DurableFiles.readChecksummedFile(file);
+            byte[] bytes = ChecksummedFiles.readChecksummedFile(file);
             return bytes.length == Integer.BYTES ? Ints.fromByteArray(bytes) : 0;
         } catch (DamagedStateException _) {
             return 0;

@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
 import io.leasefs.metadata.raft.StorageDevice;
+import io.leasefs.protocol.io.DurableFiles;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -27,7 +28,7 @@ public final class TermFile implements RaftMetaStorage {
         this.file = file;
         this.device = device;
         this.onFatalError = onFatalError;
-        var input = new DataInputStream(new ByteArrayInputStream(DurableFiles.readChecksummedFile(file)));
+        var input = new DataInputStream(new ByteArrayInputStream(ChecksummedFiles.readChecksummedFile(file)));
         term = input.readLong();
         String candidate = input.readUTF();
         var peer = new PeerId();
@@ -38,7 +39,7 @@ public final class TermFile implements RaftMetaStorage {
     }
 
     static void writeFile(Path file, long term, PeerId votedFor) throws IOException {
-        DurableFiles.writeChecksummedFile(file, encodeVote(term, votedFor));
+        ChecksummedFiles.writeChecksummedFile(file, encodeVote(term, votedFor));
     }
 
     private static byte[] encodeVote(long term, PeerId votedFor) {
@@ -62,7 +63,7 @@ public final class TermFile implements RaftMetaStorage {
     private boolean storeVote(long newTerm, PeerId candidate) {
         try {
             Path temporaryFile = DurableFiles.getTemporaryFile(file);
-            device.writeTermFile(temporaryFile, DurableFiles.addChecksum(encodeVote(newTerm, candidate)));
+            device.writeTermFile(temporaryFile, ChecksummedFiles.addChecksum(encodeVote(newTerm, candidate)));
             DurableFiles.renamePath(temporaryFile, file);
         } catch (IOException e) {
             onFatalError.accept(e);

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.google.protobuf.Message;
-import io.leasefs.metadata.raft.storage.DurableFiles;
+import io.leasefs.protocol.io.DurableFiles;
 import io.leasefs.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;

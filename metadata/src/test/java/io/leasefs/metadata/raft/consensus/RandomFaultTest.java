@@ -2,7 +2,7 @@ package io.leasefs.metadata.raft.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leasefs.metadata.raft.storage.DurableFiles;
+import io.leasefs.protocol.io.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Random;

@@ -3,8 +3,8 @@ package io.leasefs.metadata.raft.consensus;
 import static io.leasefs.metadata.raft.consensus.TestGroup.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leasefs.metadata.raft.storage.DurableFiles;
 import io.leasefs.metadata.raft.transport.MemberMessages;
+import io.leasefs.protocol.io.DurableFiles;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.testkit.ExpectedFailure;

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.google.protobuf.Message;
-import io.leasefs.metadata.raft.storage.DurableFiles;
 import io.leasefs.metadata.wire.LogState;
 import io.leasefs.metadata.wire.ProbeRequest;
+import io.leasefs.protocol.io.DurableFiles;
 import io.leasefs.protocol.wire.Alert;
 import io.leasefs.testkit.ExpectedFailure;
 import java.io.IOException;

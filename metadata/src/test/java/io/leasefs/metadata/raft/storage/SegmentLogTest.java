@@ -11,6 +11,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.leasefs.metadata.raft.StorageDevice;
 import io.leasefs.metadata.raft.consensus.TestGroup;
+import io.leasefs.protocol.io.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;

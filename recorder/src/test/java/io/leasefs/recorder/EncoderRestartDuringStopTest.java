@@ -1,0 +1,127 @@
+package io.leasefs.recorder;
+
+import static io.leasefs.testkit.Clips.FRAGMENTED_MP4;
+import static io.leasefs.testkit.Clips.H264_AND_AAC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.leasefs.testkit.Clips;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One read has a key frame, the end of its stream, and the header and first fragment of the next encoder's stream. */
+class EncoderRestartDuringStopTest extends SimulatedRecorder {
+    @Test
+    void startsFileAtEncoderRestartDuringStop() throws Exception {
+        checkEncoderRestart(true);
+    }
+
+    @Test
+    void startsFileAtEncoderRestartWithoutStop() throws Exception {
+        checkEncoderRestart(false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100})
+    void drainsEachStreamOfRemainderToItsOwnFile(int missingByteCount) throws Exception {
+        byte[] clip = Clips.encodeClip(3, H264_AND_AAC + FRAGMENTED_MP4);
+        ByteString firstStream = ByteString.copyFrom(clip, 0, Clips.findFragment(clip, 2) - missingByteCount);
+        ByteString secondStream = ByteString.copyFrom(clip, 0, Clips.findFragment(clip, 1));
+        splitter.addBytes(secondStream.asReadOnlyByteBuffer());
+        splitter.requestStop();
+        splitter.addBytes(
+                firstStream.substring(secondStream.size()).concat(secondStream).asReadOnlyByteBuffer());
+        finishRecording();
+
+        for (int drainIndex = 0; drainIndex < 2; drainIndex++) {
+            restartRecorder();
+            splitter.suspendInput();
+            uploadSpool();
+        }
+
+        List<String> expectedFrames = new ArrayList<>(decodeFrames(missingByteCount == 0 ? firstStream : secondStream));
+        expectedFrames.addAll(decodeFrames(secondStream));
+        assertThat(filesById).hasSize(missingByteCount == 0 ? 3 : 2);
+        assertThat(decodeAllFiles()).isEqualTo(expectedFrames);
+    }
+
+    @Test
+    void splitsRemainderAfterHeaderText() throws Exception {
+        byte[] clip = Clips.encodeClip(3, H264_AND_AAC + FRAGMENTED_MP4);
+        ByteString stream = ByteString.copyFrom(clip);
+        int headerBytes = Clips.findFragment(clip, 0);
+        int stopOffset = Clips.findFragment(clip, 1);
+
+        recordWithStop(
+                stream.substring(0, stopOffset),
+                stream.substring(0, headerBytes)
+                        .concat(ByteString.copyFromUtf8("Redistribute latency...\n"))
+                        .concat(stream.substring(headerBytes, stopOffset)),
+                stream.substring(stopOffset));
+
+        ByteString lastFile = filesById.get(lastFileId);
+        assertThat(lastFile.size()).as("size of the last file").isEqualTo(clip.length);
+        assertThat(decodeFrames(lastFile)).isEqualTo(decodeFrames(stream));
+    }
+
+    @Test
+    void splitsRemainderAtProgramChange() throws Exception {
+        byte[] firstClip = Clips.encodeClip(2, H264_AND_AAC + Clips.MPEG_TS);
+        byte[] secondClip = Clips.encodeClip(2, H264_AND_AAC + " -mpegts_start_pid 300" + Clips.MPEG_TS);
+        ByteString firstStream = ByteString.copyFrom(firstClip);
+        ByteString secondStream = ByteString.copyFrom(secondClip);
+        int stopOffset = Clips.findVideoFrames(firstClip).get(24);
+        int resumeOffset = secondClip.length / 188 / 4 * 188;
+
+        recordWithStop(
+                firstStream.substring(0, stopOffset),
+                firstStream.substring(stopOffset).concat(secondStream.substring(0, resumeOffset)),
+                secondStream.substring(resumeOffset));
+
+        assertThat(filesById).hasSize(3);
+        List<String> expectedFrames = new ArrayList<>(decodeFrames(firstStream));
+        expectedFrames.addAll(decodeFrames(secondStream));
+        assertThat(decodeAllFiles()).isEqualTo(expectedFrames);
+    }
+
+    private void recordWithStop(ByteString bytesBeforeStop, ByteString lastRead, ByteString bytesAfterRestart)
+            throws Exception {
+        splitter.addBytes(bytesBeforeStop.asReadOnlyByteBuffer());
+        splitter.requestStop();
+        splitter.addBytes(lastRead.asReadOnlyByteBuffer());
+        assertThat(splitter.isStopped()).as("isStopped").isTrue();
+        finishRecording();
+        restartRecorder();
+        splitter.addBytes(bytesAfterRestart.asReadOnlyByteBuffer());
+        finishRecording();
+    }
+
+    private void checkEncoderRestart(boolean isStopRequested) throws Exception {
+        byte[] firstClip = Clips.encodeClip(3, H264_AND_AAC + FRAGMENTED_MP4);
+        byte[] secondClip = Clips.encodeClip(2, H264_AND_AAC + FRAGMENTED_MP4);
+        int stopOffset = Clips.findFragment(firstClip, 2);
+        int resumeOffset = Clips.findFragment(secondClip, 1);
+        splitter.addBytes(ByteBuffer.wrap(firstClip, 0, stopOffset));
+        if (isStopRequested) {
+            splitter.requestStop();
+        }
+        splitter.addBytes(ByteString.copyFrom(firstClip)
+                .substring(stopOffset)
+                .concat(ByteString.copyFrom(secondClip, 0, resumeOffset))
+                .asReadOnlyByteBuffer());
+        if (isStopRequested) {
+            finishRecording();
+            restartRecorder();
+        }
+        splitter.addBytes(ByteBuffer.wrap(secondClip, resumeOffset, secondClip.length - resumeOffset));
+        finishRecording();
+
+        ByteString lastFile = filesById.get(lastFileId);
+        assertThat(lastFile.size()).as("size of the last file").isEqualTo(secondClip.length);
+        assertThat(decodeFrames(lastFile)).isEqualTo(decodeFrames(ByteString.copyFrom(secondClip)));
+    }
+}
