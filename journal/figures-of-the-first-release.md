@@ -7,7 +7,7 @@ The sections up to [Stores](#stores) compare LeaseFS `399346c` with the [baselin
 tuned HDFS 3.5.0. A figure that was not repeated at that commit names its own. Each system has 6 chunk servers,
 8 MiB chunks and three synced replicas. Servers and load generator share 16 cores and one virtual disk, on loopback and
 without TLS. LeaseFS and HDFS use TCP Reno. Feeds are open loop, and all their bytes are read back. Each value is one
-run, and misses are bold. [Benchmarks](../docs/benchmarks.md#scripts) describes the scenarios and the HDFS options.
+run, and misses are bold. [Benchmarks](../docs/testing/benchmarks.md#scripts) describes the scenarios and the HDFS options.
 
 ```sh
 taskset -c 0-15 benchmarks/scripts/run-scenarios --output-directory /tmp/results faults:500 -- --warm-up 5s
@@ -127,7 +127,7 @@ hard disk. The first three rows are from six-server clusters under `bench feeds 
 | the same during repair | 220 to 244 ms | 4.7 to 11.5 s | |
 | space reclaimed after deleting a random half | 28 to 97 s | 4 to 6 s | |
 | cold sequential read of 32 KiB flushes | 121 to 143 MB/s | 92 to 94 MB/s | 157 MB/s |
-| the same before they are [defragmented](../docs/formats/shared-log.md#defragmentation) | 5 MB/s | | |
+| the same before they are [defragmented](../docs/design/formats/shared-log.md#defragmentation) | 5 MB/s | | |
 | start-up scan of 511 open replicas, 606 MiB | 4.5 to 4.7 s | 20 s | 4.0 s |
 
 An idle disk defragments 1 GiB in 70 to 82 s. One with more than 200 flushes per second waits, and one with 64 slow feeds
@@ -248,7 +248,7 @@ At full size, one run each. The first row is from `36a7979` on three 8-core VMs,
 ## Checkpoints
 
 One run of `bench edits --clients 4 --rename-in /archive --duration 20m` at `463cb63`: 20,000 edits/s on a generated namespace of
-5.2 M files and 312 M chunks, with 2,500 [emulated](../docs/benchmarks.md#bench-emulate) chunk servers, 9,000 writers and TLS. Each of three metadata
+5.2 M files and 312 M chunks, with 2,500 [emulated](../docs/testing/benchmarks.md#bench-emulate) chunk servers, 9,000 writers and TLS. Each of three metadata
 servers had 8 cores of L and `-Xms12g -Xmx12g -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages`. One follower was down for 400 s.
 All shared one disk. Builds and fault tests used that disk, the generator's cores and the leader's, and the host stole 8% of
 the CPU time.
@@ -295,7 +295,7 @@ one run with 9,000 writers and pauses of 10 and 12 s had a worst wait of **221 m
 ## Failover at full size
 
 5.2 M files, 312 M chunks, 936 M replicas and 9,000 leases. The metadata servers are real, and the 2,500 chunk servers
-are [emulated](../docs/benchmarks.md#emulated-clusters). Three metadata servers and all emulators share the 32 cores of L, without
+are [emulated](../docs/testing/benchmarks.md#emulated-clusters). Three metadata servers and all emulators share the 32 cores of L, without
 TLS. One run, at `463cb63`, in which the host stole 8% of the CPU time.
 
 ```sh
@@ -314,7 +314,7 @@ bin/leasefs bench failover --chunks 312000000 --chunk-servers 2500 --leases 9000
 | bytes per chunk, files included (1,032 per file) | 17.2 | 24 | met |
 
 The next table adds restarts with a full log: 134 MB on the member that became leader, and 100 MB on the others. They
-used the same machine and commit, but TLS, with [`bench emulate`](../docs/benchmarks.md#bench-emulate) for the chunk servers and 9,000 reconnecting writers.
+used the same machine and commit, but TLS, with [`bench emulate`](../docs/testing/benchmarks.md#bench-emulate) for the chunk servers and 9,000 reconnecting writers.
 In the first, the emulators had just started and the host stole 10%. The second ran under a profiler.
 
 | Log after the image | Image loaded, s | Leader serves, s | Complete view, s | Target: view in 30 s |
@@ -349,7 +349,7 @@ Emulated copies finish at once, so their rate is the leader's limit of 50 MB/s p
 
 Real chunk server processes with TLS, crowded onto AMD EPYC virtual machines. Every feed has its own client. Traffic
 passes through tunnels that use the machines' cores, and processors differ by up to a factor of two.
-[many-machines.md](../docs/many-machines.md) has the commands. One run each.
+[many-machines.md](../docs/testing/many-machines.md) has the commands. One run each.
 
 | | 2,500 servers, `ed418a5` | 240 servers, about `dbd5229` |
 |---|---|---|

@@ -18,7 +18,7 @@ expire, and it put the copies between new recordings, where the next round copie
 
 ## Method
 
-All figures are in simulated time, on the [modelled disk](../docs/benchmarks.md#full-disks), with seed 1. **No real hard
+All figures are in simulated time, on the [modelled disk](../docs/testing/benchmarks.md#full-disks), with seed 1. **No real hard
 disk was used.** The disk has 240 GB, and a row is the last of 3 to 7 fills. Chunks and segments keep their real sizes, so
 the margins are a hundredth of a real disk's. The rows of release 0.1.0 have no I/O scheduler; that alone lowers the empty
 disk's p99 from 102 to 85 ms. The model does not age the file system.

@@ -45,7 +45,7 @@ An earlier prototype (`b8adf8d`) failed 10 of 1,000 seeds, never told the writer
 
 ### On 24 machines, side by side
 
-The [reference workload](../docs/reference-workload.md), paced, with TLS and capped virtual disks. Each design had **one run** of each
+The [reference workload](../docs/testing/reference-workload.md), paced, with TLS and capped virtual disks. Each design had **one run** of each
 half of the scenarios. The hedge was `70f7c8e8`. The spare member was built on `58ea988d`, which lacks two later changes of the writer.
 The figures are the median, p99 and worst flush wait in ms.
 

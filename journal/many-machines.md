@@ -11,7 +11,7 @@ Real processes and sockets on AMD EPYC virtual machines, whose speeds differ by 
 passes through user-space tunnels, which took about as much CPU time as the servers did. Each feed has its own client.
 Feeds flush once a second with the mixed bit rates at 1/32, into 2 MiB chunks, so chunks fill at the real rate.
 There are 3.6 feeds per server. Faults are network partitions, SIGKILL, and a partition followed by a power loss.
-[docs/many-machines.md](../docs/many-machines.md) describes the scripts. **Each row below is one run.** Machine time did
+[docs/many-machines.md](../docs/testing/many-machines.md) describes the scripts. **Each row below is one run.** Machine time did
 not allow alternated repeats, and where a row has several changes their single gains are unknown.
 
 ## On one machine

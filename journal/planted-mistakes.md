@@ -79,5 +79,5 @@ index's address before the batch is laid out. A power loss can tear the same byt
 
 ## Result
 
-All 29 mistakes are caught, the slowest (a dead server counts as destroyed) by seed 476; [docs/simulator.md](../docs/simulator.md) has the table.
+All 29 mistakes are caught, the slowest (a dead server counts as destroyed) by seed 476; [docs/simulator.md](../docs/testing/simulator.md) has the table.
 The unmodified code passed 1,200 seeds with the new checks and faults, and 300 with the small limits. No production code had to change.

@@ -60,7 +60,7 @@ unknown length.
 
 ### Damage to two servers
 
-[`audit-damaged-disks`](../docs/fault-testing.md#damaged-disks) aims at what the first audit missed: any two disks, during a recovery of
+[`audit-damaged-disks`](../docs/testing/fault-testing.md#damaged-disks) aims at what the first audit missed: any two disks, during a recovery of
 overlapping chunks, with a third disk offline. It and its prototype ran 30 rounds with 480 files, 5 of the rounds on the file store and 7 with
 `compaction=eager`. No acknowledged byte was lost. After the last fix, three more rounds passed, and the script failed in the fourth
 without a verdict: it had left a server without a usable disk, and does not handle that such a server waits instead of starting.
@@ -159,7 +159,7 @@ P6, P7, tokens, the trash or retention.
 
 ### Method
 
-[`audit-machine`](../docs/fault-testing.md#the-promise-audit) ran three clusters at once, all with TLS: cached3 (log store,
+[`audit-machine`](../docs/testing/fault-testing.md#the-promise-audit) ran three clusters at once, all with TLS: cached3 (log store,
 three metadata servers), file3 (file store, three) and log5 (log store, five). Each has a 1-core virtual machine per
 metadata server, one of which also runs the gateway; four 1-core machines with two chunk servers each; and a 2-core client
 machine. All three interfaces share the same files and trees, on one monotonic clock. Twelve feeds run beside them.

@@ -26,7 +26,7 @@ class Population:
         return f"--chunks {CHUNKS_PER_SERVER * self.server_count} --chunk-servers {self.server_count} --leases {self.get_lease_count()}"
 
     def get_heap_option(self) -> str:
-        """Follows the rule of docs/operations.md, with 512 MiB more for the files of the edits."""
+        """Follows the rule of docs/guides/sizing.md, with 512 MiB more for the files of the edits."""
         heap_bytes = (1 << 30) + 36 * CHUNKS_PER_SERVER * self.server_count + (64 << 10) * (self.server_count + self.get_lease_count())
         return f"-Xmx{heap_bytes >> 20}m"
 

@@ -1,4 +1,4 @@
-// Uploads stdin as a live recording to the tus endpoint in the first argument. docs/recipes.md has the command.
+// Uploads stdin as a live recording to the tus endpoint in the first argument. docs/guides/recipes.md has the command.
 const tus = require('tus-js-client');
 
 new tus.Upload(process.stdin, {

@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<!-- docs/hadoop.md gives the reason for each option that is false. -->
+<!-- docs/reference/hadoop.md gives the reason for each option that is false. -->
 <configuration>
   <property><name>fs.contract.test.root-tests-enabled</name><value>true</value></property>
   <property><name>fs.contract.test.random-seek-count</name><value>500</value></property>

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Follows docs/deployment.md with the archive's example configuration and its unit's command line: five metadata
+ * Follows docs/guides/deployment.md with the archive's example configuration and its unit's command line: five metadata
  * servers, three chunk servers and a gateway, with TLS. Each machine becomes a loopback port and a directory.
  */
 class DeploymentTest {

@@ -9,7 +9,7 @@ import java.util.Optional;
 
 /**
  * Stores a spool's index in two files that are overwritten in place, one after the other. So one of them is intact after
- * any crash, and a full disk does not prevent the change that frees space. docs/formats/spool.md has the format.
+ * any crash, and a full disk does not prevent the change that frees space. docs/design/formats/spool.md has the format.
  */
 final class IndexFiles {
     static final String INDEX_NAME = "index";

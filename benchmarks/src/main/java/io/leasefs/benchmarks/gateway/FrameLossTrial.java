@@ -35,7 +35,7 @@ public final class FrameLossTrial implements AutoCloseable {
     private static final Duration START_TIME = Duration.ofSeconds(6);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
-    /** The options of the recipe for hourly files in docs/recipes.md. */
+    /** The options of the recipe for hourly files in docs/guides/recipes.md. */
     private static final String FIFO_OPTIONS =
             "-map 0 -bsf:v h264_mp4toannexb -f fifo -fifo_format segment -queue_size 10000"
                     + " -attempt_recovery 1 -recover_any_error 1 -recovery_wait_time 0.1 -max_recovery_attempts 3000"

@@ -40,7 +40,7 @@ final class ScaleCluster implements Closeable {
     /** A writer holds three sockets while there is no leader, and a process has a limited number. */
     private static final int WRITERS_PER_PROCESS = 4500;
 
-    // The heap sizing rule of docs/operations.md, for files of 60 chunks.
+    // The heap sizing rule of docs/guides/sizing.md, for files of 60 chunks.
     private static final long BASE_HEAP_BYTES = 512 << 20;
     private static final long HEAP_BYTES_PER_CHUNK = 36;
     private static final long HEAP_BYTES_PER_CONNECTION = 64 << 10;

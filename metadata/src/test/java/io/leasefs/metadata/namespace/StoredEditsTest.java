@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * The rules for applying an edit belong to the log's format. Each release stored a log of random edits, in which every
- * entry is followed by the image that it led to. See docs/formats/compatibility.md.
+ * entry is followed by the image that it led to. See docs/design/formats/compatibility.md.
  */
 class StoredEditsTest {
     private static final String RELEASE_PROPERTY = "leasefs.freeze";

@@ -30,7 +30,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
-/** The content of one node's credentials directory, as docs/formats/credentials.md specifies it. Immutable. */
+/** The content of one node's credentials directory, as docs/design/formats/credentials.md specifies it. Immutable. */
 public final class NodeCredentials {
     public static final String DIRECTORY_KEY = "credentials.directory";
     public static final String AUTHORITY_FILE_NAME = "ca.crt";

@@ -20,7 +20,7 @@ import javax.tools.JavaCompiler;
 import javax.tools.ToolProvider;
 
 /**
- * A deliberate defect of the production code, as text replacements. docs/simulator.md describes the file format.
+ * A deliberate defect of the production code, as text replacements. docs/testing/simulator.md describes the file format.
  *
  * @param expectedChecks the simulator checks that a consequence of this defect violates, or {@code none} for a
  *     harmless change that must pass every seed

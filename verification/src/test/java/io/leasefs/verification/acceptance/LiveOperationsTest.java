@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 
-/** The procedures of docs/operations.md in sequence on one cluster, under recordings that are never reopened. */
+/** The procedures of docs/guides/operations.md in sequence on one cluster, under recordings that are never reopened. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class LiveOperationsTest {
     private static final int RECORDING_COUNT = 4;

@@ -27,7 +27,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /**
- * The upgrade procedure of docs/operations.md, over TLS and under recordings that are never reopened. The servers and
+ * The upgrade procedure of docs/guides/upgrade.md, over TLS and under recordings that are never reopened. The servers and
  * one recorder start from the unpacked release archive that {@code -Dleasefs.previous.home} names. Without that
  * property they start from this build, and the procedure is a rolling restart.
  */

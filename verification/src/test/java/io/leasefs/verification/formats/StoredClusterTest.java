@@ -24,7 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Starts real servers on the directories that each release wrote. See docs/formats/compatibility.md. */
+/** Starts real servers on the directories that each release wrote. See docs/design/formats/compatibility.md. */
 class StoredClusterTest {
     private static final String RELEASE_PROPERTY = "leasefs.freeze";
     private static final Path ARCHIVE_DIRECTORY = Path.of("src/test/resources/stored-clusters");

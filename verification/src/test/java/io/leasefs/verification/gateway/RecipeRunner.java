@@ -17,7 +17,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Runs the commands of docs/recipes.md, with its variables set for a fixture. */
+/** Runs the commands of docs/guides/recipes.md, with its variables set for a fixture. */
 final class RecipeRunner implements AutoCloseable {
     private static final Path DOCS = Path.of("../docs").toAbsolutePath();
 
@@ -61,7 +61,7 @@ final class RecipeRunner implements AutoCloseable {
     /** Starts the first code block after {@code heading}. Its exit status is that of its last command. */
     RunningCommand startRecipe(String heading) throws IOException {
         Matcher block = Pattern.compile("(?s)# " + Pattern.quote(heading) + "\n.*?```sh\n(.*?)```")
-                .matcher(Files.readString(DOCS.resolve("recipes.md")));
+                .matcher(Files.readString(DOCS.resolve("guides/recipes.md")));
         assertThat(block.find()).as(heading).isTrue();
         return startScript(block.group(1));
     }

@@ -27,7 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Runs docs/recipes.md against two gateways with TLS. A file with H.264 and G.711 replaces the camera. */
+/** Runs docs/guides/recipes.md against two gateways with TLS. A file with H.264 and G.711 replaces the camera. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class RecipeTest {
     private static final String OLD_MANIFEST = "/old.m3u8";

@@ -8,7 +8,7 @@ import io.leasefs.protocol.wire.Progress;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 
-/** Encodes the index at the end of a sealed replica file. The layout is in docs/formats/chunk-server-directory.md. */
+/** Encodes the index at the end of a sealed replica file. The layout is in docs/design/formats/chunk-server-directory.md. */
 public final class IndexFooter {
     private static final int FORMAT_VERSION = 1;
     private static final int ENTRY_BYTES = 16;

@@ -11,7 +11,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** A metadata backup: a header that names the cluster, then an image. The layout is in docs/formats/backup.md. */
+/** A metadata backup: a header that names the cluster, then an image. The layout is in docs/design/formats/backup.md. */
 public final class BackupFile {
     /** "LFSBACKP" in ASCII. */
     private static final long MAGIC = 0x4C46_5342_4143_4B50L;

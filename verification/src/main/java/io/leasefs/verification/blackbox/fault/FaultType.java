@@ -3,7 +3,7 @@ package io.leasefs.verification.blackbox.fault;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableList;
 
-/** The faults of a local cluster. docs/fault-testing.md describes each. */
+/** The faults of a local cluster. docs/testing/fault-testing.md describes each. */
 public enum FaultType {
     KILL_LEADER(Target.METADATA),
     KILL_METADATA_SERVERS(Target.METADATA),

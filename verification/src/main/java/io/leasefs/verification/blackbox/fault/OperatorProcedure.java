@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 
-/** One run of a procedure of docs/operations.md through {@code leasefs admin}, while other faults may be active. */
+/** One run of a procedure of docs/guides/operations.md through {@code leasefs admin}, while other faults may be active. */
 final class OperatorProcedure {
     private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(2);
     private static final int MAX_KILL_DELAY_MILLIS = 3000;
