@@ -24,8 +24,11 @@ public final class LogFormat {
     /** Development builds of 0.3.0. Its stored messages have only field numbers below 700. */
     public static final int VERSION_6 = 6;
 
+    /** Release 0.3.0. Its stored messages have only field numbers below 800. */
     public static final int VERSION_7 = 7;
-    public static final int CURRENT_VERSION = VERSION_7;
+
+    public static final int VERSION_8 = 8;
+    public static final int CURRENT_VERSION = VERSION_8;
 
     private LogFormat() {}
 
@@ -41,6 +44,7 @@ public final class LogFormat {
             case VERSION_4 -> (Edit) removeFields(edit, 500);
             case VERSION_5 -> (Edit) removeFields(edit, 600);
             case VERSION_6 -> (Edit) removeFields(edit, 700);
+            case VERSION_7 -> (Edit) removeFields(edit, 800);
             default -> edit;
         };
     }
