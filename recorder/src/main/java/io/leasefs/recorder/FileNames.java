@@ -40,7 +40,7 @@ public record FileNames(String pattern, long segmentMillis) {
             Map.entry("Z", "'UTC'"),
             Map.entry("%", "'%'"));
 
-    /** @throws IllegalArgumentException if the pattern is invalid, or gives consecutive files the same name */
+    /** Throws an {@link IllegalArgumentException} if the pattern is invalid, or gives consecutive files the same name. */
     public static FileNames createSeries(String pattern, Duration segmentTime) {
         checkArgument(segmentTime.toSeconds() >= 1, "--segment-time must be at least 1s");
         var names = new FileNames(pattern, segmentTime.toMillis());

@@ -10,7 +10,7 @@ import java.time.Duration;
 public final class FlushSchedule {
     public static final Duration DEFAULT_INTERVAL = Duration.ofSeconds(1);
 
-    /** @param mayFlushBetweenKeyFrames whether a flush that is due never waits for a key frame */
+    /** {@code mayFlushBetweenKeyFrames} states whether a flush that is due never waits for a key frame */
     public record Settings(Duration interval, boolean mayFlushBetweenKeyFrames) {}
 
     /** The cluster reports a recording as stalled after 10 s without a flush. */

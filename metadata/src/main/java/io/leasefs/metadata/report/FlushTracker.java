@@ -25,7 +25,7 @@ public final class FlushTracker implements StateListener {
     private static final int MAX_RECOVERED_FILE_COUNT = 100_000;
     private static final long UNKNOWN_EPOCH = 0;
 
-    /** @param epoch the writer's lease epoch, or {@link #UNKNOWN_EPOCH} */
+    /** A reported flush. {@code epoch} is the lease epoch of its writer, or {@link #UNKNOWN_EPOCH}. */
     public record Flush(long nanoTime, long flushPoint, long epoch) {}
 
     /** The last flush, and two earlier ones for the rate. */
