@@ -5,6 +5,7 @@ import io.leasefs.metadata.namespace.LogFormat;
 import io.leasefs.metadata.wire.ImageHeader;
 import io.leasefs.protocol.Crc32c;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /**
  * The framing of an image: {@code u64 MAGIC, u32 VERSION}, then blocks of {@code u32 length, u32 checksum, bytes}.
@@ -15,7 +16,8 @@ final class ImageFormat {
     static final long MAGIC = 0x4C46_5349_4D41_4745L;
 
     /** An image's version is one above the highest version of the entries that it covers. */
-    static final int VERSION = LogFormat.CURRENT_VERSION + 1;
+    static final List<Integer> READABLE_VERSIONS =
+            LogFormat.READABLE_VERSIONS.stream().map(version -> version + 1).toList();
 
     static final int OLDEST_VERSION = LogFormat.VERSION_3 + 1;
 

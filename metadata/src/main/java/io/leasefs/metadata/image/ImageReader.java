@@ -135,9 +135,9 @@ public final class ImageReader {
             throw new IOException(
                     "image has format version %d, but the header of version %d".formatted(version, headerVersion));
         }
-        if (version < ImageFormat.OLDEST_VERSION || version > ImageFormat.VERSION) {
-            throw new UnsupportedFormatException("image has format version %d, expected %d to %d"
-                    .formatted(version, ImageFormat.OLDEST_VERSION, ImageFormat.VERSION));
+        if (!ImageFormat.READABLE_VERSIONS.contains(version)) {
+            throw new UnsupportedFormatException("image has format version %d, expected one of %s"
+                    .formatted(version, ImageFormat.READABLE_VERSIONS));
         }
     }
 

@@ -147,7 +147,7 @@ public final class ChunkServerTable {
             // The operator may have recommissioned that name meanwhile.
             previous = nameOwner;
         }
-        if (previous == null && logFormatVersion >= LogFormat.VERSION_6) {
+        if (previous == null && logFormatVersion >= LogFormat.VERSION_7) {
             previous = findServer(server.getStorageId());
         }
         if (previous == null || previous.getDecommissionId() == 0) {

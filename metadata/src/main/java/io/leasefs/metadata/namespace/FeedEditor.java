@@ -139,7 +139,7 @@ final class FeedEditor implements StateListener {
     }
 
     private @Nullable FeedRecord separateIfAbnormal(FeedRecord.Builder feed, FileInode file) {
-        return isVersion5() && feed.getHasEndedAbnormally() && !feed.getDeletesEmptyFiles()
+        return isVersion7() && feed.getHasEndedAbnormally() && !feed.getDeletesEmptyFiles()
                 ? sources.separateEndedFile(feed, file, timeMillis)
                 : null;
     }
@@ -151,8 +151,8 @@ final class FeedEditor implements StateListener {
         }
     }
 
-    private boolean isVersion5() {
-        return namespace.getLogFormatVersion() >= LogFormat.VERSION_5;
+    private boolean isVersion7() {
+        return namespace.getLogFormatVersion() >= LogFormat.VERSION_7;
     }
 
     /** Returns whether the current edit ends a lease because its writer is gone, rather than to stop the writer. */
@@ -167,7 +167,7 @@ final class FeedEditor implements StateListener {
 
     /** A lost part of the log may have added chunks to a file of an earlier generation, and a deletion takes their replicas too. */
     private boolean mayHaveLostEdits(FileInode file) {
-        return namespace.getLogFormatVersion() >= LogFormat.VERSION_5
+        return namespace.getLogFormatVersion() >= LogFormat.VERSION_7
                 && IdAllocator.getIdGeneration(file.id()) < IdAllocator.getEpochGeneration(file.epoch());
     }
 
@@ -182,15 +182,15 @@ final class FeedEditor implements StateListener {
             feed.setHasEndedAbnormally(feed.getHasEndedAbnormally() || isAbnormal);
             return;
         }
-        if (isVersion5() && !isAbnormal && !feed.getDeletesEmptyFiles()) {
+        if (isVersion7() && !isAbnormal && !feed.getDeletesEmptyFiles()) {
             feed.setIsSeries(feed.getIsSeries() || FeedSources.isRollOver(feed, before.id(), timeMillis));
         }
         feed.setLastFileId(before.id()).setHasEndedAbnormally(isAbnormal).setChangeTimeMillis(timeMillis);
         // A second recovery of a file includes the bytes that another writer has appended.
         boolean isListed =
-                isVersion5() && feed.getRecoveredFilesList().stream().anyMatch(file -> file.getFileId() == before.id());
+                isVersion7() && feed.getRecoveredFilesList().stream().anyMatch(file -> file.getFileId() == before.id());
         if (before.isRecovering() && length > 0 && feed.getDeletesEmptyFiles() && !isListed) {
-            if (isVersion5()) {
+            if (isVersion7()) {
                 feed.setRetentionEndMillis(timeMillis + FeedTable.STOPPED_FEED_LIFETIME_MILLIS);
             }
             feed.addRecoveredFiles(
@@ -233,7 +233,7 @@ final class FeedEditor implements StateListener {
     /** Leaves alone the files that have been moved to where the session's token cannot reach them. */
     private void fenceFiles(String name, long sessionId) throws LeaseFsException {
         // The root token has no entry.
-        TokenEntry token = isVersion5() ? tokens.findToken(sessions.getOwnerTokenHash(sessionId)) : null;
+        TokenEntry token = isVersion7() ? tokens.findToken(sessions.getOwnerTokenHash(sessionId)) : null;
         for (long fileId : getFeed(name).getOpenFileIdsList()) {
             if (namespace.findFile(fileId) == null) {
                 continue;
@@ -263,7 +263,7 @@ final class FeedEditor implements StateListener {
 
     /** After a restore, the feed belongs to the first recorder that claims it. */
     private boolean isOwnerUnknown(FeedRecord feed) {
-        return isVersion5() && feed.getOwnerGeneration() < idAllocator.getGeneration() && !hasWriter(feed);
+        return isVersion7() && feed.getOwnerGeneration() < idAllocator.getGeneration() && !hasWriter(feed);
     }
 
     /** Earlier log formats record no owner's generation, so their feeds would all look as after a restore. */
@@ -273,13 +273,13 @@ final class FeedEditor implements StateListener {
                         feeds.putFeed(recordOwnerChange(feed.toBuilder()).build()));
     }
 
-    /** Log version 5 could put a file into two feeds, of which one then kept it as open forever. */
+    /** Part of applying the first entry of log version 7. */
     void removeStaleFileIds() {
         feeds.removeStaleFileIds(fileId -> namespace.findInode(fileId) instanceof FileInode file && file.isOpen());
     }
 
     private FeedRecord.Builder recordOwnerChange(FeedRecord.Builder feed) {
-        return isVersion5() ? feed.setOwnerGeneration(idAllocator.getGeneration()) : feed;
+        return isVersion7() ? feed.setOwnerGeneration(idAllocator.getGeneration()) : feed;
     }
 
     private void joinFeed(String requestedName, long sessionId, long fileId) throws LeaseFsException {
@@ -291,7 +291,7 @@ final class FeedEditor implements StateListener {
         if (previousFeed != null && previousFeed.getOpenFileIdsList().contains(fileId)) {
             return;
         }
-        String name = isVersion5() ? sources.selectFeedName(getFeed(requestedName), file) : requestedName;
+        String name = isVersion7() ? sources.selectFeedName(getFeed(requestedName), file) : requestedName;
         if (getFeed(name).getRecorderId() != NO_RECORDER_ID && hasWriter(getFeed(name))) {
             throw createFeedHeld(name);
         }
@@ -308,8 +308,8 @@ final class FeedEditor implements StateListener {
         FeedRecord feed = getFeed(name);
         boolean followsNormalEnd =
                 feed.getLastFileId() != 0 && feed.getLastFileId() != fileId && !feed.getHasEndedAbnormally();
-        // From version 5 on, an overlap counts as a roll-over only if the earlier file then ends.
-        boolean isSuccessor = isVersion5()
+        // From version 7 on, an overlap counts as a roll-over only if the earlier file then ends.
+        boolean isSuccessor = isVersion7()
                 ? followsNormalEnd
                         && feed.getOpenFileIdsCount() == 0
                         && timeMillis - feed.getChangeTimeMillis() <= FeedTable.MAX_SERIES_GAP_MILLIS
@@ -329,14 +329,14 @@ final class FeedEditor implements StateListener {
         FeedRecord feed = feeds.findFeed(fileId);
         FileInode file = namespace.findLiveFile(fileId);
         // The writer does not know that its file has a feed of its own.
-        boolean isWriter = isVersion5()
+        boolean isWriter = isVersion7()
                 && file != null
                 && file.lease() != null
                 && file.lease().sessionId() == sessionId;
         if (feed != null && (feed.getName().equals(name) || isWriter)) {
             // A reopened file ends at its next close, and must stay in this feed until then.
             boolean hasEnded = feed.getLastFileId() == fileId
-                    && !(namespace.getLogFormatVersion() >= LogFormat.VERSION_6
+                    && !(namespace.getLogFormatVersion() >= LogFormat.VERSION_7
                             && feed.getOpenFileIdsList().contains(fileId));
             FeedRecord.Builder changedFeed = feed.toBuilder()
                     .setInterruptedFileId(fileId)
@@ -363,7 +363,7 @@ final class FeedEditor implements StateListener {
 
     /** Keeps the recovered lengths, without which a recorder that returns would repeat its input. */
     private void dismissFeed(FeedRecord feed) {
-        if (isVersion5() && feed.getRecoveredFilesCount() > 0) {
+        if (isVersion7() && feed.getRecoveredFilesCount() > 0) {
             feeds.putFeed(feed.toBuilder()
                     .clearHasEndedAbnormally()
                     .clearIsSeries()

@@ -75,7 +75,7 @@ final class FeedSources {
                                 (isNumbered && !feed.getIsSeries()) || (fileId < file.id() && hasWriter(fileId)));
     }
 
-    /** Before log version 6, the open files of a feed can include a deleted one. */
+    /** Before log version 7, the open files of a feed can include a deleted one. */
     boolean hasWriter(long openFileId) {
         FileInode file = namespace.findFile(openFileId);
         return file != null && !file.isRecovering();

@@ -59,7 +59,7 @@ public final class FileEditor {
     }
 
     LeaseGrant createFile(long sessionId, CreateFile request, long timeMillis, Edit edit) throws LeaseFsException {
-        if (namespace.getLogFormatVersion() >= LogFormat.VERSION_6
+        if (namespace.getLogFormatVersion() >= LogFormat.VERSION_7
                 && request.getResumable()
                 && !request.getPublishOnClose()
                 && !request.hasPrecondition()) {
@@ -98,7 +98,7 @@ public final class FileEditor {
 
     LeaseGrant appendFile(long sessionId, FilePath path, long timeMillis, Edit edit) throws LeaseFsException {
         FileInode file = namespace.resolveFile(path);
-        if (namespace.getLogFormatVersion() >= LogFormat.VERSION_5) {
+        if (namespace.getLogFormatVersion() >= LogFormat.VERSION_7) {
             // A caller that gets LEASE_HELD may fence the writer, which is in vain under a hold.
             namespace.getHolds().checkNotHeld(file);
         }
@@ -127,7 +127,7 @@ public final class FileEditor {
     }
 
     private long getClockEpoch(long previousEpoch, long timeMillis, int epochStep) {
-        return namespace.getLogFormatVersion() >= LogFormat.VERSION_5
+        return namespace.getLogFormatVersion() >= LogFormat.VERSION_7
                 ? idAllocator.getEpochAfter(previousEpoch, timeMillis, epochStep)
                 : idAllocator.getEpochAfter(previousEpoch);
     }
@@ -272,7 +272,7 @@ public final class FileEditor {
     void restartRecovery(long fileId, long timeMillis) {
         FileInode file = requireNonNull(namespace.findFile(fileId));
         Lease lease = getLease(file);
-        long interruptedEpoch = file.isRestored() || namespace.getLogFormatVersion() < LogFormat.VERSION_5
+        long interruptedEpoch = file.isRestored() || namespace.getLogFormatVersion() < LogFormat.VERSION_7
                 ? lease.interruptedEpoch()
                 : file.epoch();
         file = startEpoch(

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param sessionId the holder, or {@link #NO_SESSION_ID} while the file is in recovery
  * @param openChunks the index, pipeline id and members of each open chunk, in index order
  * @param publication the create request of a file that is published on close
- * @param interruptedEpoch the file's epoch before a raise of the generation restarted its recovery, or 0. It is stored from log version 5 on
+ * @param interruptedEpoch the file's epoch before a raise of the generation restarted its recovery, or 0. It is stored from log version 7 on
  */
 public record Lease(
         long sessionId,

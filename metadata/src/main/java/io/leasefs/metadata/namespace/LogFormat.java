@@ -1,5 +1,6 @@
 package io.leasefs.metadata.namespace;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
@@ -18,17 +19,15 @@ public final class LogFormat {
     /** Release 0.2.0. Its stored messages have only field numbers below 500. */
     public static final int VERSION_4 = 4;
 
-    /** Development builds of 0.3.0. Its stored messages have only field numbers below 600. */
-    public static final int VERSION_5 = 5;
-
-    /** Development builds of 0.3.0. Its stored messages have only field numbers below 700. */
-    public static final int VERSION_6 = 6;
-
     /** Release 0.3.0. Its stored messages have only field numbers below 800. */
     public static final int VERSION_7 = 7;
 
     public static final int VERSION_8 = 8;
     public static final int CURRENT_VERSION = VERSION_8;
+
+    /** Every version that a release has written. */
+    public static final ImmutableList<Integer> READABLE_VERSIONS =
+            ImmutableList.of(VERSION_3, VERSION_4, VERSION_7, VERSION_8);
 
     private LogFormat() {}
 
@@ -42,8 +41,6 @@ public final class LogFormat {
         return switch (version) {
             case VERSION_3 -> (Edit) removeFields(edit, 100);
             case VERSION_4 -> (Edit) removeFields(edit, 500);
-            case VERSION_5 -> (Edit) removeFields(edit, 600);
-            case VERSION_6 -> (Edit) removeFields(edit, 700);
             case VERSION_7 -> (Edit) removeFields(edit, 800);
             default -> edit;
         };
@@ -73,6 +70,6 @@ public final class LogFormat {
     /** Stores {@code version} in those fields of {@code header} that a member of that version knows. */
     static ImageHeader.Builder setVersion(ImageHeader.Builder header, int version) {
         return header.setIsLogFormatCurrent(version >= VERSION_4)
-                .setLogFormatVersion(version >= VERSION_5 ? version : 0);
+                .setLogFormatVersion(version >= VERSION_7 ? version : 0);
     }
 }

@@ -271,18 +271,18 @@ public final class MetadataState {
 
     public List<MetadataResponse> applyEntry(long index, LogEntry entry, EditObserver observer) throws IOException {
         int version = entry.getFormatVersion();
-        if (version < LogFormat.VERSION_3 || version > LogFormat.CURRENT_VERSION) {
-            throw new IOException("log entry %d has format version %d, expected %d to %d"
-                    .formatted(index, version, LogFormat.VERSION_3, LogFormat.CURRENT_VERSION));
+        if (!LogFormat.READABLE_VERSIONS.contains(version)) {
+            throw new IOException("log entry %d has format version %d, expected one of %s"
+                    .formatted(index, version, LogFormat.READABLE_VERSIONS));
         }
-        boolean startsVersion5 = getLogFormatVersion() < LogFormat.VERSION_5 && version >= LogFormat.VERSION_5;
-        if (getLogFormatVersion() < LogFormat.VERSION_6 && version >= LogFormat.VERSION_6) {
+        boolean startsVersion7 = getLogFormatVersion() < LogFormat.VERSION_7 && version >= LogFormat.VERSION_7;
+        namespace.raiseLogFormatVersion(version);
+        if (startsVersion7) {
             feedEditor.removeStaleFileIds();
             unregisteredServers.resetLimits();
-        }
-        namespace.raiseLogFormatVersion(version);
-        if (startsVersion5 && idAllocator.getGeneration() > 0) {
-            feedEditor.confirmOwners();
+            if (idAllocator.getGeneration() > 0) {
+                feedEditor.confirmOwners();
+            }
         }
         appliedIndex = index;
         namespace.advanceExpiryClock(entry.getExpiryClockMillis());
@@ -335,7 +335,7 @@ public final class MetadataState {
             case SET_TRASH_ENTRY_SIZE -> trashEditor.setEntrySize(edit.getSetTrashEntrySize());
             case REGISTER_SERVER -> chunkServers.registerServer(edit.getRegisterServer(), getLogFormatVersion());
             case START_MAINTENANCE ->
-                chunkServers.startMaintenance(edit.getStartMaintenance(), getLogFormatVersion() >= LogFormat.VERSION_5);
+                chunkServers.startMaintenance(edit.getStartMaintenance(), getLogFormatVersion() >= LogFormat.VERSION_7);
             case END_MAINTENANCE_ID -> chunkServers.endMaintenance(edit.getEndMaintenanceId());
             case SET_DECOMMISSION -> chunkServers.setDecommission(edit.getSetDecommission());
             case DECLARE_DEAD_STORAGE_ID -> chunkServers.declareServerDead(edit.getDeclareDeadStorageId());
@@ -513,7 +513,7 @@ public final class MetadataState {
             firstReissuedId = Math.min(firstReissuedId, check.getStartInodeId());
         }
         idAllocator.addReissuedInodeIds(firstReissuedId, inodeIdLimit);
-        if (getLogFormatVersion() >= LogFormat.VERSION_6) {
+        if (getLogFormatVersion() >= LogFormat.VERSION_7) {
             unregisteredServers.resetLimits();
         }
         maintenance = createMaintenanceAfterLoss().build();

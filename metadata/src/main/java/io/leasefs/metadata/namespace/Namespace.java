@@ -325,15 +325,10 @@ public final class Namespace {
                 && !file.upload().getIsComplete()
                 && file.upload().getOwnerTokenHash().equals(ownerTokenHash)
                 && !holds.isHeld(file)) {
-            if (logFormatVersion < LogFormat.VERSION_7) {
-                removeChild(file, timeMillis);
-                removeFile(file);
-            } else {
-                // A lost part of the log may have appended to the file, and a removal would delete those replicas.
-                FileInode endedFile = file.withUpload(null);
-                putFile(endedFile);
-                moveToTrash(endedFile, path.toString(), DeletionCause.INCOMPLETE, timeMillis);
-            }
+            // A lost part of the log may have appended to the file, and a removal would delete those replicas.
+            FileInode endedFile = file.withUpload(null);
+            putFile(endedFile);
+            moveToTrash(endedFile, path.toString(), DeletionCause.INCOMPLETE, timeMillis);
         }
     }
 
@@ -551,7 +546,7 @@ public final class Namespace {
     }
 
     private FileInode markChanged(FileInode file, long timeMillis) {
-        return logFormatVersion < LogFormat.VERSION_6
+        return logFormatVersion < LogFormat.VERSION_7
                 ? file
                 : file.withChangeTime(Math.max(file.changeTimeMillis(), timeMillis));
     }
@@ -561,7 +556,7 @@ public final class Namespace {
             return markChanged(file, timeMillis);
         }
         var directory = (DirectoryInode) inode;
-        return logFormatVersion < LogFormat.VERSION_6
+        return logFormatVersion < LogFormat.VERSION_7
                 ? directory
                 : directory.withChangeTime(Math.max(directory.changeTimeMillis(), timeMillis));
     }

@@ -37,8 +37,7 @@ public final class RetentionGuard {
         } else if (request.hasRestore()) {
             RestoreEntry restore = request.getRestore();
             String path = FilePath.parse(restore.getPath()).toString();
-            // Log version 5 could check another entry than it restored.
-            TrashEntry entry = namespace.getLogFormatVersion() >= LogFormat.VERSION_6
+            TrashEntry entry = namespace.getLogFormatVersion() >= LogFormat.VERSION_7
                     ? namespace.getTrash().findCompleteEntryOfPath(path, restore.getEntryId())
                     : namespace.getTrash().findEntryOfPath(path, restore.getEntryId());
             if (entry != null) {

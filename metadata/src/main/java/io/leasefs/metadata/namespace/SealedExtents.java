@@ -20,7 +20,7 @@ import java.util.Arrays;
 public final class SealedExtents {
     static final SealedExtents EMPTY = new SealedExtents(IntArrays.EMPTY_ARRAY, IntArrays.EMPTY_ARRAY, 0, new long[0]);
 
-    /** The {@code versionRuns} of most files from before log version 5, which share this array after a load. */
+    /** The {@code versionRuns} of most files from before log version 7, which share this array after a load. */
     private static final long[] FIRST_EPOCH_RUNS = {0, 1};
 
     /** The low 32 bits of each end offset. */

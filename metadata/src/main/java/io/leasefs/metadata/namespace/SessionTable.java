@@ -23,7 +23,7 @@ import java.util.function.Supplier;
 
 /** The open sessions, each with the responses to the edits that its client may still retry. */
 public final class SessionTable {
-    /** From log version 5 on, the sessions beyond {@link Protocols#MAX_SESSIONS} for the tokens that hold few. */
+    /** From log version 7 on, the sessions beyond {@link Protocols#MAX_SESSIONS} for the tokens that hold few. */
     private static final int RESERVED_SESSION_COUNT = 50_000;
 
     /** The heap of a recorded response beside its serialized size. */
@@ -109,7 +109,7 @@ public final class SessionTable {
         Usage usage = usageByTokenHash.get(ownerTokenHash);
         int freeCount = Protocols.MAX_SESSIONS + RESERVED_SESSION_COUNT - sessions.size();
         boolean mayUseReserve =
-                logFormatVersion >= LogFormat.VERSION_5 && (usage == null ? 0 : usage.sessionCount) < freeCount;
+                logFormatVersion >= LogFormat.VERSION_7 && (usage == null ? 0 : usage.sessionCount) < freeCount;
         if (sessions.size() >= Protocols.MAX_SESSIONS && !mayUseReserve) {
             throw LeaseFsException.create(
                     ErrorCode.NO_SPACE,
@@ -172,7 +172,7 @@ public final class SessionTable {
     /** Returns {@code response} as {@code session} can record it. */
     private static MetadataResponse limitUnfencedChunks(
             Session session, MetadataResponse response, int logFormatVersion) {
-        boolean isSupported = logFormatVersion >= LogFormat.VERSION_6;
+        boolean isSupported = logFormatVersion >= LogFormat.VERSION_7;
         if (response.getEditResult().getUnfencedChunksCount() == 0
                 || (isSupported
                         && session.responseBytes + response.getSerializedSize() <= MAX_BYTES_WITH_UNFENCED_CHUNKS)) {

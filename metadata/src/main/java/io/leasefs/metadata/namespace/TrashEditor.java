@@ -63,7 +63,7 @@ public final class TrashEditor {
 
     void restoreEntry(RestoreEntry request, long timeMillis) throws LeaseFsException {
         FilePath path = FilePath.parse(request.getPath());
-        TrashEntry entry = namespace.getLogFormatVersion() >= LogFormat.VERSION_5
+        TrashEntry entry = namespace.getLogFormatVersion() >= LogFormat.VERSION_7
                 ? index.findCompleteEntryOfPath(path.toString(), request.getEntryId())
                 : index.findEntryOfPath(path.toString(), request.getEntryId());
         if (entry == null) {

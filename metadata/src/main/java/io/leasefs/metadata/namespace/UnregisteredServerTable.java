@@ -15,7 +15,7 @@ final class UnregisteredServerTable implements StateListener {
 
     private final IdAllocator idAllocator;
 
-    /** Empty before log version 6. */
+    /** Empty before log version 7. */
     private final Long2LongAVLTreeMap inodeIdLimitsByStorageId = new Long2LongAVLTreeMap();
 
     UnregisteredServerTable(IdAllocator idAllocator, List<LossCheck> checks) {

@@ -87,7 +87,7 @@ final class UploadEditor {
             file = file.withLink(Inode.NO_PARENT_ID, "");
             publication = CreateFile.newBuilder()
                     // A trash entry needs the normalized path.
-                    .setPath(namespace.getLogFormatVersion() >= LogFormat.VERSION_5 ? entry.name() : path)
+                    .setPath(namespace.getLogFormatVersion() >= LogFormat.VERSION_7 ? entry.name() : path)
                     .setCreateParents(true)
                     .setPublishOnClose(true)
                     .setKeepIncomplete(true)

@@ -156,7 +156,7 @@ final class NamespaceReader {
 
     /**
      * Returns a version of the lease that wrote the open chunks, because a lost log may have given their ids to another lease.
-     * A log before version 5 has only that lease's generation. A restore skips the generations of earlier restores.
+     * A log before version 7 has only that lease's generation. A restore skips the generations of earlier restores.
      */
     private long getOpenChunkVersion(FileInode file) {
         if (!file.isRecovering()) {

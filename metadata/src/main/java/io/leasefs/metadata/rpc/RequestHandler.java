@@ -139,7 +139,7 @@ final class RequestHandler {
                 Edit.newBuilder()
                         .setOpenSession(Empty.getDefaultInstance())
                         .setLeaseTimeoutMillis(
-                                state.getLogFormatVersion() >= LogFormat.VERSION_5
+                                state.getLogFormatVersion() >= LogFormat.VERSION_7
                                         ? settings.leaseTimeout().toMillis()
                                         : 0)
                         .setOwnerTokenHash(state.getTokens().getSessionOwnerHash(token))

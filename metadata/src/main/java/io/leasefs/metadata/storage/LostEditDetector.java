@@ -59,7 +59,7 @@ final class LostEditDetector {
 
     /** Keeps the start of the check for later leaders, if the log grows while no chunk server could reveal a loss. */
     void onEntryApplied() {
-        if (scope.state().getLogFormatVersion() < LogFormat.VERSION_5) {
+        if (scope.state().getLogFormatVersion() < LogFormat.VERSION_7) {
             return;
         }
         serverChecks.addAbsentServers();

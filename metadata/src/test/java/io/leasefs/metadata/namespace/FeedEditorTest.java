@@ -170,7 +170,7 @@ class FeedEditorTest {
         claimFeed(Mode.START, PRIMARY_ID);
         claimFeed(Mode.TAKE_OVER, STANDBY_ID);
 
-        driver.setFormatVersion(LogFormat.VERSION_5);
+        driver.setFormatVersion(LogFormat.VERSION_7);
 
         assertThat(claimFeed(Mode.RESUME, PRIMARY_ID).getFailure().getCode()).isEqualTo(ErrorCode.LEASE_LOST);
     }
@@ -256,21 +256,6 @@ class FeedEditorTest {
 
         assertFeedsAreConsistent();
         assertThat(claimCameras().hasFailure()).isFalse();
-    }
-
-    @Test
-    void version5ToleratesIdOfDeletedFileAndVersion6RemovesIt() throws IOException {
-        driver = new StateDriver(LogFormat.VERSION_5);
-        interruptReopenedFileAndDeleteIt();
-        assertThat(claimCameras().getEditResult().getFeed().getOpenFileIdsList())
-                .hasSize(1);
-        driver.reloadState();
-
-        driver.setFormatVersion(LogFormat.VERSION_6);
-
-        assertThat(claimCameras().getEditResult().getFeed().getOpenFileIdsList())
-                .isEmpty();
-        assertFeedsAreConsistent();
     }
 
     private void interruptReopenedFileAndDeleteIt() throws IOException {

@@ -39,18 +39,12 @@ class LogFormatTest {
         state.applyEntry(2, createEntry(LogFormat.VERSION_4));
         assertThat(reloadState(state, 5).getLogFormatVersion()).isEqualTo(4);
 
-        state.applyEntry(3, createEntry(LogFormat.VERSION_5));
-        assertThat(reloadState(state, 6).getLogFormatVersion()).isEqualTo(5);
-
-        state.applyEntry(4, createEntry(LogFormat.VERSION_6));
-        assertThat(reloadState(state, 7).getLogFormatVersion()).isEqualTo(6);
-
-        state.applyEntry(5, createEntry(LogFormat.VERSION_7));
+        state.applyEntry(3, createEntry(LogFormat.VERSION_7));
         assertThat(reloadState(state, 8).getLogFormatVersion()).isEqualTo(7);
     }
 
     @Test
-    void version4LacksTheFieldsOfVersion5() {
+    void version4LacksTheFieldsOfVersion7() {
         Edit.Builder edit = Edit.newBuilder();
         edit.getClientEditBuilder().setSessionId(1);
         Edit version4Edit = edit.build();
@@ -63,8 +57,8 @@ class LogFormatTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"5, 0", "6, 2"})
-    void recordsUnfencedChunksFromVersion6(int version, int recordedCount) throws IOException {
+    @CsvSource({"4, 0", "7, 2"})
+    void recordsUnfencedChunksFromVersion7(int version, int recordedCount) throws IOException {
         var driver = new StateDriver(version);
         driver.createFile("/directory/file", 2);
         Edit.Builder delete = driver.createEdit(createDelete("/directory"));
@@ -78,8 +72,8 @@ class LogFormatTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"5, 0", "6, 7"})
-    void renamedServerStaysDecommissionedFromVersion6(int version, long expectedDecommissionId) throws IOException {
+    @CsvSource({"4, 0", "7, 7"})
+    void renamedServerStaysDecommissionedFromVersion7(int version, long expectedDecommissionId) throws IOException {
         StateDriver driver = createStateWithDecommission(version);
 
         driver.applyEdit(Edit.newBuilder()
@@ -91,7 +85,7 @@ class LogFormatTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"6, 0", "7, 7"})
+    @CsvSource({"4, 0", "7, 7"})
     void renamedServerStaysDecommissionedIfAReplacementTookItsName(int version, long expectedDecommissionId)
             throws IOException {
         StateDriver driver = createStateWithDecommission(version);
@@ -117,7 +111,7 @@ class LogFormatTest {
 
     /** The edit names another stepped file if a rename has overtaken it. */
     @ParameterizedTest
-    @CsvSource({"6, false, false", "7, true, false", "7, false, true"})
+    @CsvSource({"4, false, false", "7, true, false", "7, false, true"})
     void appendTakesStepFromVersion7UnlessItNamesItsFile(int version, boolean namesFile, boolean isStepExpected)
             throws IOException {
         var driver = new StateDriver(version);
@@ -132,7 +126,7 @@ class LogFormatTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"6, 1", "7, 0"})
+    @CsvSource({"4, 1", "7, 0"})
     void repeatedCreationUndoesNoRevocationFromVersion7(int version, int expectedTokenCount) throws IOException {
         var driver = new StateDriver(version);
         TokenRecord token = Permission.createRecord(

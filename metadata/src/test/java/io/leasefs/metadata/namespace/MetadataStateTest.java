@@ -44,7 +44,7 @@ class MetadataStateTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"4, 0", "5, 25000"})
+    @CsvSource({"4, 0", "7, 25000"})
     void admitsSessionsOfOtherTokensAfterOneHasReachedTheLimit(int formatVersion, int expectedCount)
             throws IOException {
         var driver = new StateDriver(formatVersion);
@@ -106,7 +106,7 @@ class MetadataStateTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, MetadataState.LOG_FORMAT_VERSION + 1})
+    @ValueSource(ints = {1, 5, 6, MetadataState.LOG_FORMAT_VERSION + 1})
     void refusesEntryOfAnotherFormatVersion(int version) {
         LogEntry entry = LogEntry.newBuilder().setFormatVersion(version).build();
 

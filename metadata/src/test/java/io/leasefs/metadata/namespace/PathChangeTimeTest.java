@@ -13,14 +13,14 @@ import org.junit.jupiter.api.Test;
 
 /** The driver gives each entry its log index as its time. */
 class PathChangeTimeTest {
-    private final StateDriver driver = new StateDriver(LogFormat.VERSION_5);
+    private final StateDriver driver = new StateDriver(LogFormat.VERSION_4);
 
     PathChangeTimeTest() throws IOException {}
 
     @Test
-    void isUnknownForFileThatWasNamedBeforeVersion6() throws IOException {
+    void isUnknownForFileThatWasNamedBeforeVersion7() throws IOException {
         driver.createFile("/a/file", 0);
-        driver.setFormatVersion(LogFormat.VERSION_6);
+        driver.setFormatVersion(LogFormat.VERSION_7);
         assertThat(getChangeTime("/a/file")).isZero();
 
         renamePath("/a", "/b");
@@ -29,7 +29,7 @@ class PathChangeTimeTest {
 
     @Test
     void followsEveryEditThatCanChangeThePathsFileOrDate() throws IOException {
-        driver.setFormatVersion(LogFormat.VERSION_6);
+        driver.setFormatVersion(LogFormat.VERSION_7);
         driver.createFile("/a/old", 0);
         assertChangedByLastEdit("/a/old");
         renamePath("/a/old", "/a/file");
@@ -50,7 +50,7 @@ class PathChangeTimeTest {
 
     @Test
     void ignoresSiblings() throws IOException {
-        driver.setFormatVersion(LogFormat.VERSION_6);
+        driver.setFormatVersion(LogFormat.VERSION_7);
         driver.createFile("/a/file", 0);
         long changeTime = getChangeTime("/a/file");
 

@@ -133,7 +133,6 @@ class UploadEditorTest {
 
     @Test
     void retentionGuardChecksTheEntryThatARestoreByPathTakes() throws IOException {
-        driver = new StateDriver(LogFormat.VERSION_5);
         FileLease interrupted =
                 createFile(CreateFile.newBuilder().setPublishOnClose(true).setKeepIncomplete(true));
         driver.applyRequest(EditRequest.newBuilder()
@@ -149,11 +148,6 @@ class UploadEditorTest {
         EditRequest restore = EditRequest.newBuilder()
                 .setRestore(RestoreEntry.newBuilder().setPath(PATH).setTargetPath("/other"))
                 .build();
-
-        // Version 5 must replay as it was applied.
-        driver.getState().getRetentionGuard().checkEdit(restore);
-        driver.setFormatVersion(LogFormat.VERSION_6);
-        driver.openSession();
 
         assertThatThrownBy(() -> driver.getState().getRetentionGuard().checkEdit(restore))
                 .hasMessageContaining("retention policy");
@@ -206,8 +200,8 @@ class UploadEditorTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {LogFormat.VERSION_5, LogFormat.VERSION_6})
-    void creationReplacesSuspendedEmptyUploadSinceVersion6(int version) throws IOException {
+    @ValueSource(ints = {LogFormat.VERSION_4, LogFormat.VERSION_7})
+    void creationReplacesSuspendedEmptyUploadSinceVersion7(int version) throws IOException {
         driver = new StateDriver(version);
         FileLease lease = createFile(CreateFile.newBuilder().setResumable(true));
         fenceUpload(lease);
@@ -217,8 +211,10 @@ class UploadEditorTest {
                 .setCreate(CreateFile.newBuilder().setPath(PATH).setResumable(true)));
         driver.reloadState();
 
-        assertThat(response.hasFailure()).isEqualTo(version == LogFormat.VERSION_5);
-        assertThat(driver.getState().getNamespace().getFileCount()).isOne();
+        assertThat(response.hasFailure()).isEqualTo(version == LogFormat.VERSION_4);
+        assertThat(driver.getFile(PATH).id() == lease.getFileId()).isEqualTo(version == LogFormat.VERSION_4);
+        // The replaced upload is in the trash.
+        assertThat(driver.getState().getNamespace().getFileCount()).isEqualTo(version == LogFormat.VERSION_4 ? 1 : 2);
     }
 
     /** After a restore, the upload can have bytes that only a newer backup lists, and a removal would delete them. */

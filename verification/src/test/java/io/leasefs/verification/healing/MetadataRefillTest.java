@@ -74,8 +74,7 @@ final class MetadataRefillTest {
                             "metadata-server",
                             "--config",
                             server.getConfigFile().toString())
-                    .assertFailure("format version %d, expected %d to %d"
-                            .formatted(version, OLDEST_IMAGE_VERSION, IMAGE_VERSION));
+                    .assertFailure("format version %d, expected one of".formatted(version));
 
             assertThat(server.getDataDirectory().resolve("damaged")).doesNotExist();
         }
