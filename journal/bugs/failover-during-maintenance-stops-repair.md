@@ -17,4 +17,4 @@ Two more ideas each break a promise. A follower that has stayed up still has the
 previous leader's commands may have changed those replicas since. Declaring the domain dead and then copying only last replicas keeps P6, but a maintenance promises
 that its servers are not declared dead and start no repair. The operator can make that choice with `declare-dead`, which the alert names.
 
-**Tests.** `MaintenanceTest.reportsIncompleteViewAfterFailoverDuringMaintenance`, and the expected failure `repairsAfterFailoverDuringMaintenance`.
+**Tests.** `MaintenanceTest.reportsIncompleteViewAfterFailoverDuringMaintenance`, and `repairsAfterFailoverDuringMaintenanceOnce…`, which assert the wait and both ways to end it. The wait is what P6 demands.

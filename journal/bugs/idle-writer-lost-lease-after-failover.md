@@ -12,6 +12,6 @@ has reached the leader. A paused or crashed writer sends nothing, so its lease e
 **Cost.** The heartbeats name idle streams and reserved chunks too.
 
 **Limit.** A writer that has no chunk yet, or reaches none of its heads either, is silent everywhere. No server can tell it from a crashed one, so its lease expires. Keeping it would keep a crashed writer's
-file open for good. `FailoverTest.keepsLeaseOfWriterWithoutChunkThatReconnectsSlowly` is expected to fail. The writer gets an error, and no acknowledged byte is lost.
+file open for good. `FailoverTest.endsLeaseOfSilentWriterAFullTimeoutAfterFailover` asserts that limit. The writer gets an error, and no acknowledged byte is lost.
 
 **Tests.** `FailoverTest.keepsLeaseOfIdleWriterThatReconnectsSlowly` and `PipelineTest.reportsLeaseAsActiveOnlyAtHeadAndWhileItsWriterIsConnected`.

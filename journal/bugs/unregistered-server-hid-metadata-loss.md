@@ -15,7 +15,10 @@ been dead, more deleted files leave [replicas for `delete-unknown-replicas`](rei
 **Limit.** The bound needs an old directory from log version 6. A chunk server is told the log position once a second, and writes it every 10 s. Lost edits from the last 11 s before all chunk servers
 stopped therefore show only in their replicas: a new file id, a later epoch, or now also a sealed replica of another lease than its chunk. A rename or a delete leaves no
 such trace. Detecting those would need a sync on a chunk server before each edit's answer, which would make the chunk servers part of the log's quorum. Without that, every surviving byte is as
-in a history without those edits, in which an alert would be false. `ReissuedIdTest.detectsLostRenameOfTheLastSeconds` is expected to fail.
+in a history without those edits, in which an alert would be false. `ReissuedIdTest.detectsLostRenameOnceChunkServersHaveStoredItsLogPosition` asserts both sides of the 11 s.
+
+"Unless they changed a replica" was too strong. On real processes, a recording added and sealed chunks and closed under a lease that the old log knew, 2 s
+before all nodes were killed. No `metadata_loss` followed. The file stayed in recovery with `recovery_data_missing`, so no answer was wrong.
 
 **Tests.** `MetadataLossTest.detectsLossAfterFailoverThatFollowsOnlyUninvolvedChunkServer`, `detectsLossThatOnlyDeadOrRemovedServerShows`, and against a false alert
 `removedServerReturnsWithReplicaOfEarlierFileWithoutAlert`. `ReissuedIdTest.keepsLostAppendApartIfEpochIsAheadOfTheClock` needs the evidence of the sealed replica.

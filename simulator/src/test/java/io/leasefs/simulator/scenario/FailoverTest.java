@@ -26,7 +26,8 @@ import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.ReportMessage;
 import io.leasefs.protocol.wire.SealChunks;
 import io.leasefs.testkit.Envelope;
-import io.leasefs.testkit.ExpectedFailure;
+import io.leasefs.protocol.error.LeaseLostException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.leasefs.testkit.MessageRule;
 import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.servers.ClusterOptions;
@@ -58,17 +59,23 @@ class FailoverTest extends ScenarioFixture {
     }
 
     @Test
-    @ExpectedFailure("a writer that has no chunk and does not reach the new leader cannot be told from a crashed one")
-    void keepsLeaseOfWriterWithoutChunkThatReconnectsSlowly() throws IOException {
-        SimulatedNode writerClient = createRecording(PATH).getClient();
-        for (SimulatedMetadataServer follower : listFollowers()) {
-            network.holdMessages(matchSource(writerClient).and(matchDestination(follower)));
-        }
+    void endsLeaseOfSilentWriterAFullTimeoutAfterFailover() throws IOException {
+        Recording recording = createRecording(PATH);
+        List<MessageRule> heldMessages = listFollowers().stream()
+                .map(follower ->
+                        network.holdMessages(matchSource(recording.getClient()).and(matchDestination(follower))))
+                .toList();
+        cluster.runFor(SETTINGS.leaseTimeout().dividedBy(2));
 
         cluster.crashLeader();
-        cluster.runFor(SETTINGS.leaseTimeout().multipliedBy(2));
+        cluster.waitForLeader();
+        cluster.runFor(SETTINGS.leaseTimeout());
+        assertThat(recording.getFile().lease()).isNotNull();
+        waitUntil(() -> cluster.isFileClosed(PATH), SETTINGS.leaseTimeout().toSeconds());
 
-        assertThat(cluster.getFile(PATH).lease()).isNotNull();
+        heldMessages.forEach(MessageRule::removeRule);
+        assertThatThrownBy(() -> recording.flushBytes(100)).isInstanceOf(LeaseLostException.class);
+        assertThat(client.readFile(PATH)).isEmpty();
     }
 
     @Test

@@ -10,7 +10,8 @@ import io.leasefs.protocol.wire.ChunkServerStatus;
 import io.leasefs.protocol.wire.Maintenance;
 import io.leasefs.protocol.wire.MaintenanceStatus;
 import io.leasefs.protocol.wire.StorageStatus;
-import io.leasefs.testkit.ExpectedFailure;
+import io.leasefs.protocol.wire.Empty;
+import io.leasefs.testkit.Envelope;
 import io.leasefs.testkit.MessageRule;
 import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.servers.ClusterOptions;
@@ -61,19 +62,40 @@ class MaintenanceTest extends ScenarioFixture {
     }
 
     @Test
-    @ExpectedFailure("a leader that is elected during a maintenance repairs nothing until the domain returns")
-    void repairsAfterFailoverDuringMaintenance() throws IOException {
+    void repairsAfterFailoverDuringMaintenanceOnceDomainReturns() throws IOException {
+        String domain = loseReplicaAfterFailoverDuringMaintenance();
+
+        listServers(domain).forEach(SimulatedNode::startProcess);
+
+        waitForReplication(PATH);
+    }
+
+    @Test
+    void repairsAfterFailoverDuringMaintenanceOnceDomainIsDeclaredDead() throws IOException {
+        loseReplicaAfterFailoverDuringMaintenance();
+
+        runAdminCommand(AdminRequest.newBuilder().setDeclareSilentServersDead(Empty.getDefaultInstance()));
+
+        waitForReplication(PATH);
+    }
+
+    /** Checks that the new leader repairs nothing, and returns the domain that is in maintenance. */
+    private String loseReplicaAfterFailoverDuringMaintenance() throws IOException {
         Recording recording = writeFile(PATH, 1000);
         List<SimulatedChunkServer> holders = cluster.listSealedReplicaHolders(recording.getChunkId(0));
-        startMaintenance(holders.getFirst().getFailureDomain(), 600);
-        listServers(holders.getFirst().getFailureDomain()).forEach(SimulatedNode::crashProcess);
+        String domain = holders.getFirst().getFailureDomain();
+        startMaintenance(domain, 600);
+        listServers(domain).forEach(SimulatedNode::crashProcess);
         cluster.crashLeader();
+        List<Envelope> repairCommands = recordRepairCommands();
 
         holders.getLast().replaceDisks(holders.getLast().getDisks());
         holders.getLast().startProcess();
         runForSeconds(2 * DEAD_SECONDS);
 
-        assertThat(cluster.listSealedReplicaHolders(recording.getChunkId(0))).hasSize(2);
+        assertThat(repairCommands).isEmpty();
+        assertThat(client.readFile(PATH)).isEqualTo(recording.getWrittenBytes());
+        return domain;
     }
 
     @Test

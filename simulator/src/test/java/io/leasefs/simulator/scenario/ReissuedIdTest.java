@@ -17,7 +17,6 @@ import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.Empty;
-import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.SimulatedDisk;
 import io.leasefs.testkit.SimulatedHost;
 import io.leasefs.testkit.SimulatedNode;
@@ -453,20 +452,23 @@ class ReissuedIdTest {
         assertThat(leader.getGenerationAfterLoss()).isOne();
     }
 
-    @Test
-    @ExpectedFailure(
-            "a lost edit that changed no replica shows only once a chunk server has stored a later log position")
-    void detectsLostRenameOfTheLastSeconds() throws IOException {
+    /** A rename leaves no trace in a replica, so only a stored log position shows it. */
+    @ParameterizedTest
+    @CsvSource({"0, false", "11, true"})
+    void detectsLostRenameOnceChunkServersHaveStoredItsLogPosition(int delaySeconds, boolean isDetectionExpected)
+            throws IOException {
         writeBytes(cluster.createClient().createFile(PATH), true);
         ByteString oldImage = stopNewHoldersAndTakeImage();
         SimulatedClient client = cluster.createClient();
         cluster.waitForResult(client.getAsyncClient().renamePath(PATH, "/renamed", false));
+        cluster.runFor(Duration.ofSeconds(delaySeconds));
         startFromImage(oldImage, 0);
 
         lostHolders.forEach(SimulatedNode::startProcess);
         cluster.runFor(Duration.ofSeconds(10));
 
-        assertThat(cluster.waitForLeader().getStateMachine().getLogState()).isEqualTo(LogState.LOST_ENTRIES);
+        assertThat(cluster.waitForLeader().getStateMachine().getLogState() == LogState.LOST_ENTRIES)
+                .isEqualTo(isDetectionExpected);
     }
 
     private ClusterStatus getClusterStatus() throws IOException {
