@@ -33,6 +33,10 @@ public final class HistoryChecker {
         groupByScope(history, Category.FILE)
                 .forEach((scope, operations) -> violations.addAll(new FileChecker(scope, operations).findViolations()));
         checkFileIds(history, violations);
+        history.stream()
+                .filter(operation -> operation.hasType(OperationType.UNCHECKED_EXCEPTION))
+                .forEach(operation -> violations.add(new Violation(
+                        Kind.UNCHECKED_EXCEPTION, "", operation.request().scope(), List.of(operation))));
         for (OperationType type : OperationType.values()) {
             long successCount = countOperations(history, type, Outcome.OK);
             if (!type.isOptional() && successCount < minimumSuccessCount) {

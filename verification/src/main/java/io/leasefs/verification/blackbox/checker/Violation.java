@@ -20,6 +20,7 @@ public record Violation(Kind kind, String scope, String message, List<Operation>
         ENDED_LEASE_REPORTED_OPEN,
         WRONG_ACCESS_DECISION,
         NOT_RECOVERED,
+        UNCHECKED_EXCEPTION,
         TOO_FEW_SUCCESSES
     }
 }

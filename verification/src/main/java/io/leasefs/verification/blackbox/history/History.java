@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Throwables;
 import io.leasefs.verification.blackbox.history.Response.Outcome;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -15,8 +16,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A history file, open for appending. Each operation is one JSON line before it is sent and another, with the
@@ -30,6 +34,7 @@ public final class History implements AutoCloseable {
     private final Writer output;
     private final long originNanos;
     private final Map<OperationType, Long> lastSuccessIdsByType = new ConcurrentHashMap<>();
+    private final AtomicReference<@Nullable Throwable> firstUncheckedException = new AtomicReference<>();
     private long nextId;
 
     /** Opens {@code file}. If it exists, ids and the clock continue after its last operation. */
@@ -80,6 +85,18 @@ public final class History implements AutoCloseable {
                 getNanoTime(),
                 invocation.request(),
                 response));
+    }
+
+    /** Records {@code error} in the history, so that a later check of the file fails too. */
+    public void recordUncheckedException(String client, Throwable error) {
+        firstUncheckedException.compareAndSet(null, error);
+        recordCompletion(
+                recordInvocation(client, Request.forScope(OperationType.UNCHECKED_EXCEPTION, error.toString())),
+                Response.ofError(Outcome.UNKNOWN, Throwables.getStackTraceAsString(error)));
+    }
+
+    public Optional<Throwable> findUncheckedException() {
+        return Optional.ofNullable(firstUncheckedException.get());
     }
 
     public synchronized long getNextId() {

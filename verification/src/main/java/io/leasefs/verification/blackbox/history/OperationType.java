@@ -41,6 +41,8 @@ public enum OperationType {
     FINAL_REPLICATION(Category.FILE),
     /** After the faults: lists a namespace scope recursively. */
     FINAL_TREE(Category.NAMESPACE),
+    /** A bug in a client library or in the harness, which fails the run. The response has the stack trace. */
+    UNCHECKED_EXCEPTION(Category.FAULT),
     /** Recorded as evidence only. The scope is the description. */
     FAULT(Category.FAULT);
 
@@ -64,7 +66,7 @@ public enum OperationType {
     /** Returns whether only some loads have this type. */
     public boolean isOptional() {
         return switch (this) {
-            case MKDIR_IF_ABSENT, STAT_LENGTH, TRASH, RESTORE, FORBIDDEN_CALL, FAULT -> true;
+            case MKDIR_IF_ABSENT, STAT_LENGTH, TRASH, RESTORE, FORBIDDEN_CALL, UNCHECKED_EXCEPTION, FAULT -> true;
             default -> false;
         };
     }

@@ -1,5 +1,7 @@
 package io.leasefs.verification.blackbox.workload;
 
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.UncheckedExecutionException;
 import com.google.protobuf.Message;
 import io.leasefs.client.AsyncClient;
 import io.leasefs.client.ClientConfig;
@@ -13,6 +15,7 @@ import io.leasefs.protocol.transport.SocketNetwork;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -50,11 +53,22 @@ final class ClientProcess implements AutoCloseable {
             return future.get(CALL_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
         } catch (ExecutionException | TimeoutException e) {
             future.cancel(false);
+            if (isBug(e)) {
+                throw new UncheckedExecutionException(e.getCause());
+            }
             throw new IOException(e);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("the load has ended");
         }
+    }
+
+    /** Returns whether a future's {@code error} is an unchecked exception that no fault explains. */
+    static boolean isBug(Throwable error) {
+        return Throwables.getCausalChain(error).stream()
+                .noneMatch(cause -> cause instanceof IOException
+                        || cause instanceof TimeoutException
+                        || cause instanceof CancellationException);
     }
 
     /** Drops the connections without closing the session, as a killed process does. */

@@ -9,10 +9,8 @@ import io.leasefs.verification.blackbox.history.Response;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import java.util.Random;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,31 +24,32 @@ public final class Load implements AutoCloseable {
     private static final int MAX_RARE_STEP_DELAY_MILLIS = 2000;
 
     @FunctionalInterface
-    private interface Step {
+    interface Step {
         void runStep() throws IOException, InterruptedException;
     }
 
+    private final History history;
     private final Random seeds;
     private final SharedTargets targets;
     private final List<ClientProcess> processes = new ArrayList<>();
     private final List<Thread> threads = new ArrayList<>();
-    private final Queue<Throwable> unexpectedErrors = new ConcurrentLinkedQueue<>();
     private volatile boolean stopped;
 
-    private Load(int clientCount, long seed) {
+    Load(History history, int clientCount, long seed) {
+        this.history = history;
         seeds = new Random(seed);
         targets = new SharedTargets("/fault-test-" + UUID.randomUUID(), 2 * clientCount);
     }
 
     public static Load startLoad(
             History history, ClientFactory clientFactory, int clientCount, long seed, ExtraLoad extraLoad) {
-        Load load = new Load(clientCount, seed);
+        Load load = new Load(history, clientCount, seed);
         for (int index = 0; index < clientCount; index++) {
             load.startClient(clientFactory.startClient(index), new OperationRecorder(history, "client-" + index));
         }
-        load.startCrashingClients(history, clientFactory, clientCount);
+        load.startCrashingClients(clientFactory, clientCount);
         if (!extraLoad.equals(ExtraLoad.NONE)) {
-            load.startExtraLoad(history, clientFactory.startClient(0), extraLoad);
+            load.startExtraLoad(clientFactory.startClient(0), extraLoad);
         }
         return load;
     }
@@ -71,7 +70,7 @@ public final class Load implements AutoCloseable {
         startWorker(() -> targets.pickFile(followerRandom).ifPresent(follower::followFile), MAX_STEP_DELAY_MILLIS);
     }
 
-    private void startExtraLoad(History history, ClientProcess process, ExtraLoad extraLoad) {
+    private void startExtraLoad(ClientProcess process, ExtraLoad extraLoad) {
         processes.add(process);
         AsyncClient client = process.getClient();
         List<RequestSender> deleters = new ArrayList<>();
@@ -144,7 +143,7 @@ public final class Load implements AutoCloseable {
         startWorker(step, MAX_EXTRA_DELAY_MILLIS);
     }
 
-    private void startCrashingClients(History history, ClientFactory clientFactory, int clientCount) {
+    private void startCrashingClients(ClientFactory clientFactory, int clientCount) {
         Random random = createRandom();
         OperationRecorder recorder = new OperationRecorder(history, "crashing-client");
         Step step = () -> {
@@ -155,11 +154,11 @@ public final class Load implements AutoCloseable {
         startWorker(step, MAX_RARE_STEP_DELAY_MILLIS);
     }
 
-    private void startWorker(Step step, int maxDelayMillis) {
+    void startWorker(Step step, int maxDelayMillis) {
         Random random = createRandom();
         threads.add(Thread.ofPlatform()
                 .daemon()
-                .uncaughtExceptionHandler((_, error) -> unexpectedErrors.add(error))
+                .uncaughtExceptionHandler((_, error) -> history.recordUncheckedException("worker", error))
                 .start(() -> {
                     while (!stopped) {
                         try {
@@ -183,7 +182,7 @@ public final class Load implements AutoCloseable {
         threads.forEach(Thread::interrupt);
         threads.forEach(Uninterruptibles::joinUninterruptibly);
         processes.forEach(ClientProcess::close);
-        Throwable error = unexpectedErrors.peek();
+        Throwable error = history.findUncheckedException().orElse(null);
         if (error != null) {
             LOGGER.error("A worker failed", error);
             throw new IOException("a worker failed: " + error, error);

@@ -70,8 +70,12 @@ record OperationRecorder(History history, String clientName) {
         } catch (IOException e) {
             result = CompletableFuture.failedFuture(e);
         }
-        return result.handle((_, error) ->
-                history.recordCompletion(invocation, error == null ? Response.OK : describeError(request, error)));
+        return result.handle((_, error) -> {
+            if (error != null && ClientProcess.isBug(error)) {
+                history.recordUncheckedException(clientName, error);
+            }
+            return history.recordCompletion(invocation, error == null ? Response.OK : describeError(request, error));
+        });
     }
 
     private static Response describeError(Request request, Throwable error) {
