@@ -169,7 +169,7 @@ public record PacketReader(ByteBufAllocator allocator, ReadableFile file, ChunkI
 
     private void readBlocks(ByteBuf buffer, long position, int lengthBytes, Consumer<IOException> errorListener)
             throws IOException {
-        buffer.writeZero(lengthBytes);
+        buffer.clear().writeZero(lengthBytes);
         ArrayDeque<Block> blocks = LongStream.rangeClosed(
                         position / Disk.BLOCK_BYTES, (position + lengthBytes - 1) / Disk.BLOCK_BYTES)
                 .mapToObj(index -> new Block(index, failedBlocks.getFailureNumber(chunkId, index)))
@@ -186,7 +186,7 @@ public record PacketReader(ByteBufAllocator allocator, ReadableFile file, ChunkI
         }
     }
 
-    /** Fills the part of {@code buffer} that lies in {@code block}, and returns false if that part is unreadable and zero. */
+    /** Fills the part of {@code buffer} that lies in {@code block}, and returns false after an error. Undelivered bytes are zeros. */
     private boolean readBlock(ByteBuf buffer, long bufferPosition, Block block, Consumer<IOException> errorListener)
             throws IOException {
         long blockOffset = block.index() * Disk.BLOCK_BYTES - bufferPosition;
@@ -202,7 +202,7 @@ public record PacketReader(ByteBufAllocator allocator, ReadableFile file, ChunkI
         return error == null;
     }
 
-    /** Appends to {@code buffer}, and returns the error if the device cannot deliver the range. */
+    /** Appends the delivered bytes to {@code buffer}, and returns the error if the device cannot deliver the whole range. */
     private @Nullable IOException tryRead(ByteBuf buffer, long position, int lengthBytes) throws IOException {
         ByteBuffer target = buffer.nioBuffer(buffer.writerIndex(), lengthBytes);
         try {
@@ -211,8 +211,9 @@ public record PacketReader(ByteBufAllocator allocator, ReadableFile file, ChunkI
             throw e;
         } catch (IOException e) {
             return e;
-        }
-        buffer.writerIndex(buffer.writerIndex() + lengthBytes - target.remaining());
+} finally {
+buffer.writerIndex(buffer.writerIndex() + lengthBytes - target.remaining());
+}
         return null;
     }
 }
