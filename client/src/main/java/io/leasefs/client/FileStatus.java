@@ -10,6 +10,8 @@ import io.leasefs.protocol.wire.InodeStatus;
  * @param isLengthLowerBound set only in a listing or a prefix status, for an open file whose chunk servers did not answer in time,
  *     or that grew during the listing
  * @param isOpen a writer holds the lease, or the file is in recovery
+ * @param isEndUnproven a lease recovery has closed the file without a proof of its length, so flushed bytes may be missing at that
+ *     offset. An append keeps the mark.
  * @param chunkCount every chunk index issued so far, empty and open chunks included
  * @param health all zero, except in a listing that includes health
  */
@@ -21,10 +23,39 @@ public record FileStatus(
         boolean isLengthLowerBound,
         boolean isOpen,
         boolean isRecovering,
+        boolean isEndUnproven,
         long modificationTimeMillis,
         int chunkCount,
         long chunkSizeBytes,
         FileHealth health) {
+
+    /** Creates a status without the mark {@code isEndUnproven}. */
+    public FileStatus(
+            String path,
+            long inodeId,
+            boolean isDirectory,
+            long length,
+            boolean isLengthLowerBound,
+            boolean isOpen,
+            boolean isRecovering,
+            long modificationTimeMillis,
+            int chunkCount,
+            long chunkSizeBytes,
+            FileHealth health) {
+        this(
+                path,
+                inodeId,
+                isDirectory,
+                length,
+                isLengthLowerBound,
+                isOpen,
+                isRecovering,
+                false,
+                modificationTimeMillis,
+                chunkCount,
+                chunkSizeBytes,
+                health);
+    }
 
     static FileStatus fromInode(String path, InodeStatus inode, boolean isLengthLowerBound) {
         return new FileStatus(
@@ -35,6 +66,7 @@ public record FileStatus(
                 isLengthLowerBound,
                 inode.getIsOpen(),
                 inode.getIsRecovering(),
+                inode.getIsEndUnproven(),
                 inode.getModificationTimeMillis(),
                 inode.getChunkCount(),
                 inode.getChunkSizeBytes(),
@@ -50,6 +82,7 @@ public record FileStatus(
                 false,
                 isOpen,
                 isRecovering,
+                isEndUnproven,
                 modificationTimeMillis,
                 chunkCount,
                 chunkSizeBytes,

@@ -18,6 +18,7 @@ public final class FsckCommand extends ClientCommand {
     private long chunkCount;
     private long underReplicatedCount;
     private long missingCount;
+    private long unprovenCount;
     private long uncheckedCount;
 
     @Override
@@ -26,6 +27,11 @@ public final class FsckCommand extends ClientCommand {
         stdout.printLine(
                 "%d files, %d chunks, %d under-replicated, %d missing",
                 fileCount, chunkCount, underReplicatedCount, missingCount);
+        if (unprovenCount > 0) {
+            stdout.printLine(
+                    "%d files have an unproven end: a recovery could not verify that no flush is missing",
+                    unprovenCount);
+        }
         if (underReplicatedCount + missingCount > 0) {
             throw new IOException("%d chunks under %s lack three current replicas; see 'leasefs admin status'"
                     .formatted(underReplicatedCount + missingCount, path));
@@ -43,6 +49,10 @@ public final class FsckCommand extends ClientCommand {
         }
         FileHealth health = entry.health();
         fileCount++;
+        if (entry.isEndUnproven()) {
+            unprovenCount++;
+            stdout.printLine("%s: end unproven", entry.path());
+        }
         chunkCount += health.getChunkCount();
         underReplicatedCount += health.getUnderReplicatedChunkCount();
         missingCount += health.getMissingChunkCount();

@@ -24,16 +24,26 @@ public final class StatCommand extends ClientCommand {
     protected void runWithClient(LeaseFsClient client) throws IOException {
         FileStatus status = client.getStatus(path.toString());
         Map<String, Object> fields = ImmutableMap.of(
-                "path", status.path(),
-                "type", status.isDirectory() ? "directory" : "file",
-                "length", status.length(),
-                "open", status.isOpen(),
-                "recovering", status.isRecovering(),
-                "id", status.inodeId(),
+                "path",
+                status.path(),
+                "type",
+                status.isDirectory() ? "directory" : "file",
+                "length",
+                status.length(),
+                "open",
+                status.isOpen(),
+                "recovering",
+                status.isRecovering(),
+                "end_unproven",
+                status.isEndUnproven(),
+                "id",
+                status.inodeId(),
                 "modification_time",
-                        Instant.ofEpochMilli(status.modificationTimeMillis()).toString(),
-                "chunk_count", status.chunkCount(),
-                "chunk_size", status.chunkSizeBytes());
+                Instant.ofEpochMilli(status.modificationTimeMillis()).toString(),
+                "chunk_count",
+                status.chunkCount(),
+                "chunk_size",
+                status.chunkSizeBytes());
         fieldsOption.printFields(stdout, fields);
     }
 }

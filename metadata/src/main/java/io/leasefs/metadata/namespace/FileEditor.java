@@ -327,7 +327,8 @@ public final class FileEditor {
                 length,
                 minLength,
                 extents.getLength());
-        namespace.putFile(createClosedFile(file, extents, length, timeMillis));
+        FileInode closedFile = createClosedFile(file, extents, length, timeMillis);
+        namespace.putFile(request.getIsEndUnproven() ? closedFile.withUnprovenEnd() : closedFile);
     }
 
     private FileInode createClosedFile(FileInode file, SealedExtents extents, long length, long timeMillis) {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param chunkCount the next chunk index
  * @param lease null if the file is closed
  * @param upload null unless the file was created as resumable and has not been taken over
+ * @param isEndUnproven a recovery has closed the file without a proof of its length. An append keeps the mark.
  */
 public record FileInode(
         long id,
@@ -33,7 +34,8 @@ public record FileInode(
         int chunkCount,
         SealedExtents extents,
         @Nullable Lease lease,
-        @Nullable UploadRecord upload)
+        @Nullable UploadRecord upload,
+        boolean isEndUnproven)
         implements Inode {
 
     /** Creates a file that has not had a name yet. */
@@ -61,7 +63,8 @@ public record FileInode(
                 chunkCount,
                 extents,
                 lease,
-                upload);
+                upload,
+                false);
     }
 
     /** Returns whether a writer holds the lease or the file is in recovery. */
@@ -128,7 +131,8 @@ public record FileInode(
                 chunkCount,
                 extents,
                 lease,
-                upload);
+                upload,
+                isEndUnproven);
     }
 
     FileInode withChangeTime(long timeMillis) {
@@ -144,7 +148,8 @@ public record FileInode(
                 chunkCount,
                 extents,
                 lease,
-                upload);
+                upload,
+                isEndUnproven);
     }
 
     FileInode withLease(long epoch, int chunkCount, @Nullable Lease lease) {
@@ -160,7 +165,8 @@ public record FileInode(
                 chunkCount,
                 extents,
                 lease,
-                upload);
+                upload,
+                isEndUnproven);
     }
 
     FileInode withUpload(@Nullable UploadRecord upload) {
@@ -176,7 +182,8 @@ public record FileInode(
                 chunkCount,
                 extents,
                 lease,
-                upload);
+                upload,
+                isEndUnproven);
     }
 
     FileInode withRetentionStart(long clockMillis) {
@@ -192,7 +199,25 @@ public record FileInode(
                 chunkCount,
                 extents,
                 lease,
-                upload);
+                upload,
+                isEndUnproven);
+    }
+
+    FileInode withUnprovenEnd() {
+        return new FileInode(
+                id,
+                parentId,
+                name,
+                modificationTimeMillis,
+                changeTimeMillis,
+                retentionStartMillis,
+                epoch,
+                flushPoint,
+                chunkCount,
+                extents,
+                lease,
+                upload,
+                true);
     }
 
     FileInode withContent(long timeMillis, long flushPoint, SealedExtents extents, @Nullable Lease lease) {
@@ -208,6 +233,7 @@ public record FileInode(
                 chunkCount,
                 extents,
                 lease,
-                upload);
+                upload,
+                isEndUnproven);
     }
 }

@@ -24,6 +24,7 @@ final class InodeCodec {
                     .setEpoch(file.epoch())
                     .setRetentionStartMillis(file.retentionStartMillis())
                     .setFlushPoint(file.flushPoint())
+                    .setIsEndUnproven(file.isEndUnproven())
                     .setChunkCount(file.chunkCount());
             file.extents().encodeInto(fileRecord);
             if (file.lease() != null) {
@@ -80,7 +81,8 @@ final class InodeCodec {
                 file.getChunkCount(),
                 SealedExtents.decodeFrom(file),
                 file.hasLease() ? decodeLease(file.getLease()) : null,
-                file.hasUpload() ? UploadEditor.internRecord(file.getUpload()) : null);
+                file.hasUpload() ? UploadEditor.internRecord(file.getUpload()) : null,
+                file.getIsEndUnproven());
     }
 
     private static LeaseRecord encodeLease(Lease lease) {

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
 import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.namespace.LogFormat;
 import io.leasefs.metadata.recovery.RecoveryDecision.AwaitMembers;
 import io.leasefs.metadata.recovery.RecoveryDecision.BytesMissing;
 import io.leasefs.metadata.recovery.RecoveryDecision.CloseFile;
@@ -299,6 +300,11 @@ final class FileRecovery {
                 .setLength(closeFile.length())
                 .addAllSeals(closeFile.seals())
                 .setAcceptsLoss(acceptsLoss);
+        // A log of version 7 cannot hold the mark.
+        finish.setIsEndUnproven(scope.state().getLogFormatVersion() >= LogFormat.VERSION_8
+                && (acceptsLoss
+                        || restoredChunks != null
+                        || !listEvidence().stream().allMatch(ChunkEvidence::hasContinuousReplica)));
         if (restoredChunks != null) {
             chunksByIndex
                     .values()

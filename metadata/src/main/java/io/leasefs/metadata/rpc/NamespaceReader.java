@@ -192,6 +192,7 @@ final class NamespaceReader {
         return status.setLength(file.flushPoint())
                 .setIsOpen(file.isOpen())
                 .setIsRecovering(file.isRecovering())
+                .setIsEndUnproven(file.isEndUnproven())
                 .setEpoch(file.epoch())
                 .setChunkCount(file.chunkCount())
                 .setChunkSizeBytes(chunkSizeBytes)

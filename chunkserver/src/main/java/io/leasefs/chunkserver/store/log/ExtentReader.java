@@ -53,38 +53,38 @@ final class ExtentReader implements ReadableFile {
     }
 
     /** A lost extent fails the read, but only after {@code target} has received zeros for it and the other extents' bytes. */
-@Override
+    @Override
     public void readBytes(ByteBuffer target, long position) throws IOException {
         long nextPosition = position;
-boolean hasLostBytes = false;
-while (target.hasRemaining() && nextPosition < extents.getSizeBytes()) {
-long address = getAddress(nextPosition);
+        boolean hasLostBytes = false;
+        while (target.hasRemaining() && nextPosition < extents.getSizeBytes()) {
+            long address = getAddress(nextPosition);
             int contiguousBytes = extents.countContiguousBytes(nextPosition, target.remaining());
             int nearbyBytes = countNearbyBytes(nextPosition, target.remaining());
             ByteBuffer part = target.slice(target.position(), Math.max(contiguousBytes, nearbyBytes));
             try {
-if (Addresses.getSegment(address) == Addresses.getSegment(Addresses.LOST_ADDRESS)) {
-hasLostBytes = true;
-part.put(new byte[contiguousBytes]).limit(contiguousBytes);
-} else if (nearbyBytes > contiguousBytes) {
-readAcrossGaps(part, nextPosition);
-} else {
-openSegment(address).readBytes(part, Addresses.getPosition(address));
-}
-} finally {
-target.position(target.position() + part.position());
-}
-if (part.hasRemaining()) {
-break;
-}
-nextPosition += part.position();
-}
-if (hasLostBytes) {
-throw new DamagedReplicaException("the log has lost the record of bytes of replica " + serialNumber, null);
-}
-}
+                if (Addresses.getSegment(address) == Addresses.getSegment(Addresses.LOST_ADDRESS)) {
+                    hasLostBytes = true;
+                    part.put(new byte[contiguousBytes]).limit(contiguousBytes);
+                } else if (nearbyBytes > contiguousBytes) {
+                    readAcrossGaps(part, nextPosition);
+                } else {
+                    openSegment(address).readBytes(part, Addresses.getPosition(address));
+                }
+            } finally {
+                target.position(target.position() + part.position());
+            }
+            if (part.hasRemaining()) {
+                break;
+            }
+            nextPosition += part.position();
+        }
+        if (hasLostBytes) {
+            throw new DamagedReplicaException("the log has lost the record of bytes of replica " + serialNumber, null);
+        }
+    }
 
-@Override
+    @Override
     public void close() throws IOException {
         DiskFile file = segmentFile;
         segmentFile = null;

@@ -211,9 +211,9 @@ public record PacketReader(ByteBufAllocator allocator, ReadableFile file, ChunkI
             throw e;
         } catch (IOException e) {
             return e;
-} finally {
-buffer.writerIndex(buffer.writerIndex() + lengthBytes - target.remaining());
-}
+        } finally {
+            buffer.writerIndex(buffer.writerIndex() + lengthBytes - target.remaining());
+        }
         return null;
     }
 }
