@@ -46,7 +46,7 @@
     <!-- Netty writes and protocol callbacks report failures through listeners, not returned futures. -->
     <errorprone.options>-XepExcludedPaths:.*/generated-sources/.* -Xep:FutureReturnValueIgnored:OFF</errorprone.options>
     <nullaway.options>-Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=io.leasefs -XepOpt:NullAway:UnannotatedSubPackages=io.leasefs.[a-z]+.wire -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.*</nullaway.options>
-    <test.jvm.options>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx3g</test.jvm.options>
+    <output.directory>target</output.directory>
   </properties>
 
   <dependencyManagement>
@@ -145,6 +145,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${output.directory}</directory>
     <pluginManagement>
       <plugins>
         <plugin>
@@ -167,7 +168,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>${test.jvm.options}</argLine>
+            <argLine>@${maven.multiModuleProjectDirectory}/testkit/test-jvm.options</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <redirectTestOutputToFile>true</redirectTestOutputToFile>
             <systemPropertyVariables>
@@ -210,6 +211,36 @@
   </build>
 
   <profiles>
+    <!-- For bin/test, which runs the test classes of all modules from one queue. -->
+    <profile>
+      <id>test-queue</id>
+      <dependencies>
+        <dependency>
+          <groupId>org.junit.platform</groupId>
+          <artifactId>junit-platform-console</artifactId>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>write-test-classpath</id>
+                <phase>verify</phase>
+                <goals>
+                  <goal>build-classpath</goal>
+                </goals>
+                <configuration>
+                  <outputFile>${project.build.directory}/test.classpath</outputFile>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Static checks. -Dquick skips them, for the launcher's first build and for short edit cycles. -->
     <profile>
       <id>static-checks</id>

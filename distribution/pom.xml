@@ -35,6 +35,15 @@
   </dependencies>
 
   <build>
+    <testResources>
+      <testResource>
+        <directory>src/test/resources</directory>
+      </testResource>
+      <testResource>
+        <directory>src/test/filtered-resources</directory>
+        <filtering>true</filtering>
+      </testResource>
+    </testResources>
     <plugins>
       <plugin>
         <artifactId>maven-antrun-plugin</artifactId>
@@ -100,12 +109,6 @@
             <!-- The tests unpack the archive. -->
             <id>default-test</id>
             <phase>integration-test</phase>
-            <configuration>
-              <systemPropertyVariables>
-                <leasefs.archive>${project.build.directory}/leasefs-${project.version}.tar.gz</leasefs.archive>
-                <maven.local.repository>${settings.localRepository}</maven.local.repository>
-              </systemPropertyVariables>
-            </configuration>
           </execution>
         </executions>
       </plugin>

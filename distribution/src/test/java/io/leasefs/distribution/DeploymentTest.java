@@ -167,7 +167,7 @@ class DeploymentTest {
 
     /** Links all of Maven's local repository except LeaseFS, which must come from the archive. */
     private static Path createLocalRepository() throws IOException {
-        Path source = Path.of(System.getProperty("maven.local.repository"));
+        Path source = Path.of(Installation.BUILD_PROPERTIES.getString("local.repository"));
         Path repository = directory.resolve("repository");
         Files.createDirectories(repository.resolve("io/leasefs"));
         for (Path parent : List.of(source, source.resolve("io"))) {

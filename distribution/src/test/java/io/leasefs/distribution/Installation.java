@@ -12,9 +12,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.ResourceBundle;
 
 /** The unpacked release archive. Its commands get no variable that refers to the checkout. */
 final class Installation implements AutoCloseable {
+    static final ResourceBundle BUILD_PROPERTIES = ResourceBundle.getBundle("build");
+
     static final Duration TIMEOUT = Duration.ofMinutes(10);
 
     final Path directory;
@@ -25,7 +28,7 @@ final class Installation implements AutoCloseable {
         this.directory = directory;
         this.home = Files.createDirectory(directory.resolve(homeName));
         runProcess(new ProcessBuilder(
-                "tar", "-xf", System.getProperty("leasefs.archive"), "--strip-components=1", "-C", home.toString()));
+                "tar", "-xf", BUILD_PROPERTIES.getString("archive"), "--strip-components=1", "-C", home.toString()));
     }
 
     ProcessBuilder createCommand(String... arguments) {
