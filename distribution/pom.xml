@@ -19,6 +19,13 @@
       <groupId>io.leasefs</groupId>
       <artifactId>leasefs-benchmarks</artifactId>
       <version>${project.version}</version>
+      <exclusions>
+        <!-- 50 MB that only a benchmark of HDFS needs. It takes them from HADOOP_CLASSPATH. -->
+        <exclusion>
+          <groupId>org.apache.hadoop</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <dependency>
       <groupId>io.leasefs</groupId>

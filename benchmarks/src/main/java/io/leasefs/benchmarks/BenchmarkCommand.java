@@ -167,6 +167,10 @@ abstract class BenchmarkCommand extends ReportCommand {
 
     private FeedStore openStore(@Nullable LocalCluster cluster) throws IOException {
         if (hadoopUri != null) {
+            if (ClassLoader.getSystemResource("org/apache/hadoop/fs/FileSystem.class") == null) {
+                throw new IOException(
+                        "--hadoop-uri needs hadoop-client-api and hadoop-client-runtime in HADOOP_CLASSPATH");
+            }
             return new HadoopStore(hadoopUri, hadoopJars, hadoopConfigFiles, hadoopProperties);
         }
         ClientConfig config = cluster == null ? loadClientConfig() : ClientConfig.load(cluster.getClientConfigFile());

@@ -19,6 +19,9 @@ class ReleaseArchiveTest {
             assertThat(Path.of(installation.runCommand("hadoop-classpath").strip()))
                     .startsWith(installation.home)
                     .isNotEmptyFile();
+            assertThat(installation.home.resolve("lib"))
+                    .isDirectoryRecursivelyContaining("glob:**/leasefs-benchmarks-*.jar");
+            assertThat(installation.home.resolve("lib/benchmarks")).isDirectoryNotContaining("glob:**/hadoop-*");
             // The demo verifies every byte, and otherwise exits with status 1.
             installation.runCommand("demo");
 
