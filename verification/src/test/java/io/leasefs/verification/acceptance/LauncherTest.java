@@ -30,7 +30,12 @@ class LauncherTest {
         commands = new CommandRunner(directory, directory.resolve("absent.properties"));
         checkout = directory.resolve("a checkout");
         for (String script : List.of(
-                "bin/leasefs", "bin/maven", "libexec/find-jdk.sh", "libexec/build.sh", "libexec/aot-cache.sh")) {
+                "bin/leasefs",
+                "bin/maven",
+                "libexec/find-jdk.sh",
+                "libexec/find-jdk17.sh",
+                "libexec/build.sh",
+                "libexec/aot-cache.sh")) {
             writeFile(
                     checkout.resolve(script),
                     Files.readString(Launcher.getHomeDirectory().resolve(script)));
