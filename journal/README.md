@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records one design decision or investigation: the problem, the options with their numbers, and what failed. An entry
-describes the code of its time, and some of the commits that it names are not in the published history. [The manual](../README.md#documentation) describes the present product.
+describes the code of its time, and some of the commits that it names are not in the published history. [The manual](../docs/README.md) describes the present product.
 
 [bugs/](bugs) has one entry for each bug: which check found it, how it showed, its cause, its fix and cost, and its test.
 

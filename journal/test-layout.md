@@ -45,3 +45,23 @@ therefore moved to `verification`, which had waited for them, and four modules r
 | two test JVMs on 2 cores | a starting cluster occupies both cores, and would delay the timeouts of a fault test beside it |
 | a second Maven run beside the first, for the process tests | both would write the same jars |
 | one cluster for several classes | most classes kill nodes, fill disks or need their own settings |
+
+## One queue for all modules
+
+The suite had grown to 24 minutes on 32 cores, while it needs about 230 core-minutes. Maven's order was the limit: the slowest
+module, `verification`, started last.
+
+| Option | Verdict |
+|---|---|
+| One module that runs all test jars with Surefire's `dependenciesToScan` and `runOrder=balanced` | Not tried. It has one class path and one working directory, but Hadoop's suites need an older AssertJ, the shaded adapter must not see the client, and several tests read files of their module. |
+| One Maven run per module, in parallel | Not tried. It needs installed artifacts, and has no common budget of cores. |
+| `xargs -P` over JUnit's console | It cannot give a class that starts nine JVMs more cores than a unit test. |
+| `TestQueue`, 200 lines over JUnit's console | Chosen. Maven still builds, and writes each module's class path. |
+
+The first run took 11 min 5 s with the build, in alphabetical order, while other builds used the same 32 cores. Its load average reached 100,
+and no test failed for that reason. The classes on a simulated clock run with `nice`, so that they delay no test with a real timeout.
+
+The static checks compile into a second directory beside the tests, because a build with Error Prone takes about twice as long.
+
+`LocalCluster` stays in `cli`. A module of its own would need the credentials, the configuration files and the status probes, and so
+everything that `cli` depends on, and it starts its nodes from `cli`'s jars in any case.
