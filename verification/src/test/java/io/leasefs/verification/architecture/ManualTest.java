@@ -24,7 +24,8 @@ class ManualTest {
         for (Path page : listPages()) {
             for (MatchResult link : listLinks(page)) {
                 Path target = resolveTarget(page, link);
-                if (!Files.exists(target) || (link.group(2) != null && !listAnchors(target).contains(link.group(2)))) {
+                if (!Files.exists(target)
+                        || (link.group(2) != null && !listAnchors(target).contains(link.group(2)))) {
                     brokenLinks.add(HOME.relativize(page) + ": " + link.group());
                 }
             }
@@ -37,7 +38,10 @@ class ManualTest {
     void anotherPageLinksToEveryPage() throws IOException {
         var targets = new HashSet<>(List.of(HOME.resolve("README.md")));
         for (Path page : listPages()) {
-            listLinks(page).stream().map(link -> resolveTarget(page, link)).filter(target -> !target.equals(page)).forEach(targets::add);
+            listLinks(page).stream()
+                    .map(link -> resolveTarget(page, link))
+                    .filter(target -> !target.equals(page))
+                    .forEach(targets::add);
         }
 
         assertThat(listPages()).isSubsetOf(targets);
@@ -46,7 +50,9 @@ class ManualTest {
     private static List<Path> listPages() throws IOException {
         try (Stream<Path> rootFiles = Files.list(HOME);
                 Stream<Path> manualFiles = Files.walk(HOME.resolve("docs"))) {
-            return Stream.concat(rootFiles, manualFiles).filter(file -> file.toString().endsWith(".md")).toList();
+            return Stream.concat(rootFiles, manualFiles)
+                    .filter(file -> file.toString().endsWith(".md"))
+                    .toList();
         }
     }
 
@@ -55,14 +61,19 @@ class ManualTest {
     }
 
     private static Path resolveTarget(Path page, MatchResult link) {
-        return link.group(1).isEmpty() ? page : page.resolveSibling(link.group(1)).normalize();
+        return link.group(1).isEmpty()
+                ? page
+                : page.resolveSibling(link.group(1)).normalize();
     }
 
     /** Returns the anchors that GitHub derives from the headings of {@code page}. */
     private static List<String> listAnchors(Path page) throws IOException {
         return Files.readAllLines(page).stream()
                 .filter(line -> line.matches("#+ .*"))
-                .map(line -> line.replaceFirst("#+ ", "").toLowerCase(Locale.ROOT).replaceAll("[^\\w -]", "").replace(' ', '-'))
+                .map(line -> line.replaceFirst("#+ ", "")
+                        .toLowerCase(Locale.ROOT)
+                        .replaceAll("[^\\w -]", "")
+                        .replace(' ', '-'))
                 .toList();
     }
 }
