@@ -70,3 +70,32 @@ Echoing the token would put the root token into the page. The data has a ticket 
 
 The first browser test over TLS found that the page had never worked there: the overview protocol required a chunk server's
 certificate, so each member showed the others as unreachable.
+
+## A feed has a name
+
+The server guessed which numbered files were one source. Four sequences of plain use defeated the guess: both cameras restart and one
+dies, a neighbor starts, a numbered camera never sends, and two clean stops in a row. Each repair of the guess had produced the next
+counterexample, because `camera-1.ts` and `part-1.ts` give the same edits.
+
+| Option | Problem |
+|---|---|
+| more rules in `FeedSources` | the two histories are identical |
+| no grouping at all | an existing ffmpeg recipe would list one ended feed per segment, and lose its "no successor" alert |
+| a new field that marks a stated name | a leader refuses new fields during a rolling upgrade, so recordings would be unmonitored then |
+| **every writer has a feed of its own; a name with `*` is only a group, which may replace a feed that has no alert** | an interrupted unnamed segment keeps its alert although the next one follows |
+
+The earlier claim that ffmpeg can add nothing to its requests was too narrow: the URL can have a query. The segment muxer then needs
+`segment_format`, because it takes the format from the end of the URL.
+
+Only the writer knows whether its input ended or it was stopped, so it reports that. Treating every end as a failure would warn about
+each `put`-like use. An unnamed upload cannot say whether it is a camera; a container that arrives for over 10 s is taken for one, and
+a wrong guess there only adds a warning.
+
+Reading the rule showed a fifth sequence. A supervisor that restarts `ffmpeg | record` every few seconds for a dead camera reset the
+feed's time at each start, so the 10 s of silence never elapsed. Now only data resets the time of a stopped feed.
+
+A gateway that got SIGTERM was forgotten, so the page was "Healthy" without any. The last one to stop now raises an alert. It names only
+that one, because a fleet with changing names would otherwise need one command per former gateway.
+
+With its own server frozen the page waited 8 s for it and 5 s for the next server's survey, and showed the last condition meanwhile.
+Shorter timeouts would call a busy server dead. The page instead withdraws "Healthy" after 1.5 s without an answer.

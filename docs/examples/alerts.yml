@@ -52,7 +52,7 @@ groups:
           summary: Open files have stopped flushing. The status page lists them.
 
       - alert: LeaseFsFeedStopped
-        expr: leasefs_cluster_recordings{state=~"never_started|ended_abnormally|no_successor"} > 0
+        expr: leasefs_cluster_recordings{state=~"never_started|ended_abnormally|no_successor|source_ended"} > 0
         for: 1m
         labels: {severity: warning}
         annotations:

@@ -1,11 +1,14 @@
 package io.leasefs.client;
 
 import io.leasefs.client.write.AsyncWriter;
+import io.leasefs.protocol.FeedAlerts;
 import io.leasefs.protocol.wire.ClaimFeed;
 import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.EditRequest;
+import io.leasefs.protocol.wire.FeedAlert;
 import io.leasefs.protocol.wire.FeedEdit;
 import io.leasefs.protocol.wire.FeedOwner;
+import io.leasefs.protocol.wire.FeedReport;
 import io.leasefs.protocol.wire.FeedResult;
 import io.leasefs.protocol.wire.InodeStatus;
 import io.leasefs.protocol.wire.MetadataRequest;
@@ -31,6 +34,20 @@ public final class FeedClient {
     /** Declares that the source of a file ended unexpectedly, before or just after the file's close. */
     public CompletableFuture<FeedResult> markInterrupted(String name, long fileId) {
         return applyEdit(FeedEdit.newBuilder().setName(name).setInterruptedFileId(fileId));
+    }
+
+    /** Declares that the live input of a claimed feed has ended, so that the feed raises an alert after its last file. */
+    public CompletableFuture<?> markSourceEnded(FeedOwner owner) {
+        return sendReport(owner.getName(), createReport(owner).setSourceEnded(true));
+    }
+
+    /** Raises an alert for a claimed feed, or replaces its message. It lasts until it is cleared or dismissed. */
+    public CompletableFuture<?> raiseAlert(FeedOwner owner, FeedAlert.Kind kind, String message) {
+        return sendReport(owner.getName(), createReport(owner).setRaiseAlert(FeedAlerts.createAlert(kind, message)));
+    }
+
+    public CompletableFuture<?> clearAlert(FeedOwner owner, FeedAlert.Kind kind) {
+        return sendReport(owner.getName(), createReport(owner).setClearAlert(kind));
     }
 
     public CompletableFuture<FeedResult> claimFeed(String name, ClaimFeed claim) {
@@ -60,9 +77,17 @@ public final class FeedClient {
         return client.getMetadata().applyEdit(EditRequest.newBuilder().setRecoverPath(path));
     }
 
-    /** Forgets the stopped feeds at or below {@code path}, and returns their number. */
+    /** Forgets the ended feeds and the recorders' alerts at or below {@code path}, and returns the number of feeds. */
     public CompletableFuture<Integer> dismissFeeds(String path) {
         return applyEdit(FeedEdit.newBuilder().setName(path).setDismiss(true)).thenApply(FeedResult::getDismissedCount);
+    }
+
+    CompletableFuture<FeedResult> sendReport(String name, FeedReport.Builder report) {
+        return applyEdit(FeedEdit.newBuilder().setName(name).setReport(report));
+    }
+
+    private static FeedReport.Builder createReport(FeedOwner owner) {
+        return FeedReport.newBuilder().setRecorderId(owner.getRecorderId());
     }
 
     private CompletableFuture<FeedResult> applyEdit(FeedEdit.Builder edit) {

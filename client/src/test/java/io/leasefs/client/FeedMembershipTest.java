@@ -1,7 +1,9 @@
 package io.leasefs.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,6 +20,15 @@ class FeedMembershipTest {
     })
     void masksOnlyTimeOrSequenceNumber(String path, String expectedName) {
         assertThat(FeedMembership.deriveFeedName(path)).isEqualTo(expectedName);
+    }
+
+    @Test
+    void parsesNameAsAbsolutePath() {
+        assertThat(FeedNames.parseName("gate")).isEqualTo("/gate");
+        assertThat(FeedNames.parseName("/cameras/7")).isEqualTo("/cameras/7");
+        for (String text : List.of("", "/", "/lot/*", "/a/../b", "x".repeat(256))) {
+            assertThatIllegalArgumentException().as(text).isThrownBy(() -> FeedNames.parseName(text));
+        }
     }
 
     @Test

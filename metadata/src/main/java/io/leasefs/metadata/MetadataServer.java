@@ -399,7 +399,7 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
                     .setSessionCount(state.getSessions().getSessionCount());
             getStorage().getLeader().describeStorage(status);
             leader.describeLifecycle(status);
-            status.addAllRecordingProblems(getStorage().getRecordingMonitor().summarizeProblems());
+            status.mergeFrom(getStorage().getRecordingMonitor().summarizeProblems());
         }
         return status.build();
     }

@@ -29,6 +29,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Tells every metadata server that a gateway is running, or that a chunk server's certificate expires soon. A chunk
@@ -36,6 +38,8 @@ import java.util.function.Supplier;
  * until each member has answered, because a killed predecessor has not withdrawn its warning.
  */
 public final class HeartbeatSender implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(HeartbeatSender.class);
+
     /** Includes a new connection to a distant or busy member. Only one that hangs uses it up. */
     private static final long FAREWELL_TIMEOUT_MILLIS = 5000;
 
@@ -123,7 +127,11 @@ public final class HeartbeatSender implements AutoCloseable {
                             },
                             loop)
                     .thenCompose(answers -> answers)
-                    .completeOnTimeout(null, FAREWELL_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                    .orTimeout(FAREWELL_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                    .exceptionally(error -> {
+                        LOG.warn("A metadata server has not confirmed this node's stop: {}", error.toString());
+                        return null;
+                    })
                     .join();
         }
     }

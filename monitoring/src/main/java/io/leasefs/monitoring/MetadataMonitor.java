@@ -99,7 +99,7 @@ public final class MetadataMonitor implements NodeMonitor {
 
     /** Asks the other members about gateways that seem down, because this server may have missed their stop. */
     private MemberOverview verifyGateways(MemberOverview local) throws IOException {
-        if (new Diagnosis(List.of(local), Instant.now()).listGateways().stream().noneMatch(Diagnosis::isDown)) {
+        if (!new Diagnosis(List.of(local), Instant.now()).hasGatewayProblem()) {
             return local;
         }
         MemberOverview.Builder merged = local.toBuilder();
@@ -183,8 +183,8 @@ public final class MetadataMonitor implements NodeMonitor {
         addStateCounts(
                 samples,
                 "cluster_recordings",
-                "Open files and stopped feeds.",
-                EnumSet.range(RecordingStatus.State.OPENED, RecordingStatus.State.NO_SUCCESSOR),
+                "Open files and ended feeds.",
+                EnumSet.range(RecordingStatus.State.OPENED, RecordingStatus.State.ENDED),
                 Lists.transform(recordings, RecordingStatus::getState));
         long maxAgeMillis = recordings.stream()
                 .mapToLong(RecordingStatus::getFlushAgeMillis)

@@ -23,8 +23,9 @@ import {Table} from './table.js';
  * @typedef {import('./table.js').Tone} Tone
  */
 
-const REFRESH_INTERVAL_MILLIS = 3000;
+const REFRESH_INTERVAL_MILLIS = 2000;
 const REQUEST_TIMEOUT_MILLIS = 8000;
+const OVERDUE_MILLIS = 1500;
 const MAX_GATEWAY_SILENCE_MILLIS = 10000;
 
 /** @type {Record<string, [Tone, string]>} The tone of each state, and its meaning unless all is well. */
@@ -36,6 +37,8 @@ const STATES = {
   NEVER_STARTED: ['warning', 'Its recorder has sent no data for more than 10 s.'],
   ENDED_ABNORMALLY: ['warning', 'Its writer or source failed, and no file continues the feed.'],
   NO_SUCCESSOR: ['warning', 'The last file of a feed that rolls over. No other has been opened.'],
+  SOURCE_ENDED: ['warning', 'Its live input has ended, and no file continues the feed.'],
+  ENDED: ['unknown', 'Its writer has finished or was stopped.'],
   LIVE: ['good', ''],
   REPORTING: ['unknown', 'Connected, and still listing its replicas to the leader.'],
   SILENT: ['warning', 'Does not report. Its replicas are not replaced yet.'],
@@ -264,6 +267,12 @@ async function fetchBestOverview() {
 
 async function refreshPage() {
   let errorMessage = '';
+  // A frozen server is known only after a timeout, and the last answer says nothing about the time until then.
+  const overdueTimer = setTimeout(() => {
+    if (getElement('#condition').classList.contains('good')) {
+      showCondition('Waiting', 'warning', 'a metadata server has not answered yet');
+    }
+  }, OVERDUE_MILLIS);
   try {
     const overview = await fetchBestOverview();
     showOverview(overview);
@@ -273,6 +282,7 @@ async function refreshPage() {
       + 'Start the metadata servers, or check the network. `leasefs admin status` shows whether they answer a client.';
     showCondition('Disconnected', 'critical', 'no metadata server answers');
   }
+  clearTimeout(overdueTimer);
   Object.assign(getElement('#error'), {textContent: errorMessage, hidden: !errorMessage});
   getElement('main').classList.toggle('stale', errorMessage !== '');
   setTimeout(refreshPage, REFRESH_INTERVAL_MILLIS);

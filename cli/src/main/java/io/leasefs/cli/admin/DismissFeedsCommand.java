@@ -8,7 +8,10 @@ import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "dismiss-feeds", description = "End the alerts of feeds that were stopped on purpose. No file changes.")
+@Command(
+        name = "dismiss-feeds",
+        description =
+                "Remove ended feeds from the status, and end the alerts that recorders have raised. No file changes.")
 final class DismissFeedsCommand extends ClientCommand {
     @Parameters(paramLabel = "PATH", description = "A path that an alert shows, or a directory above feeds.")
     FilePath path;
@@ -19,7 +22,7 @@ final class DismissFeedsCommand extends ClientCommand {
                 .dismissFeeds(path.toString())
                 .join();
         if (feedCount == 0) {
-            throw new IOException("no stopped feed is at or below " + path);
+            throw new IOException("no feed that has ended or has an alert is at or below " + path);
         }
         stdout.printLine("Dismissed %d feeds.", feedCount);
     }

@@ -5,10 +5,13 @@ import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.ClusterStatus;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "forget-gateway", description = "End the alert of a gateway that is down and will not return.")
+@Command(
+        name = "forget-gateway",
+        description = "End the alert of a gateway that is down or stopped, and will not return.")
 final class ForgetGatewayCommand extends ConnectedCommand {
     @Parameters(paramLabel = "NAME", description = "The gateway's name in `admin status`.")
     String name;
@@ -23,7 +26,8 @@ final class ForgetGatewayCommand extends ConnectedCommand {
             group = connection.fetchGroupStatus();
         }
         List<ClusterStatus> servers = group.getStatuses().stream()
-                .filter(status -> status.getNodesList().stream()
+                .filter(status -> Stream.concat(
+                                status.getNodesList().stream(), status.getStoppedGatewaysList().stream())
                         .anyMatch(node -> node.getName().equals(name)))
                 .toList();
         if (servers.isEmpty()) {

@@ -5,6 +5,7 @@ import static io.leasefs.media.BoundaryScanner.MAX_TAIL_BYTES;
 import io.leasefs.client.LeaseFsOutputStream;
 import io.leasefs.client.runtime.Failures;
 import io.leasefs.media.BoundaryScanner;
+import io.leasefs.media.ContainerFormat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
@@ -78,6 +79,11 @@ public final class RecordingWriter {
         scanner.forceBoundary();
         write(ByteBuffer.allocate(0));
         return scanner.getBoundary() > previousBoundary;
+    }
+
+    /** Returns whether the written bytes end in a recognized container. */
+    public boolean isContainer() {
+        return scanner.getFormat() != ContainerFormat.UNSTRUCTURED;
     }
 
     /** Returns whether the written bytes are a {@linkplain BoundaryScanner#isTruncated truncated} stream. */

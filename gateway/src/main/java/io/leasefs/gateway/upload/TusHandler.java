@@ -71,8 +71,9 @@ public final class TusHandler {
 
     private void createUpload(TusRequest request, Token token) throws IOException {
         OptionalLong uploadLength = request.getCreationLength();
+        String feedName = UploadFeed.findName(request.exchange());
         boolean isReplacement = uploadLength.isEmpty() && sessions.suspendUnusedUpload(token, request.path());
-        TusSession session = sessions.createSession(token, request.path(), uploadLength);
+        TusSession session = sessions.createSession(token, request.path(), feedName, uploadLength);
         TusSessions.Key key = request.createKey(
                 token, session.writer().getFileId(), session.uploadLength().isEmpty());
         if (session.uploadLength().equals(OptionalLong.of(0))) {

@@ -1,5 +1,6 @@
 package io.leasefs.gateway.upload;
 
+import com.google.common.base.Strings;
 import com.google.common.net.UrlEscapers;
 import com.google.common.primitives.Longs;
 import io.leasefs.http.HttpExchange;
@@ -32,7 +33,7 @@ record TusRequest(HttpExchange exchange, String path) {
 
     /** Returns the length that a creation declares, or nothing for a live recording. */
     OptionalLong getCreationLength() throws HttpStatusException {
-        exchange.requireNoParameters();
+        exchange.getParameters(UploadFeed.PARAMETER);
         UploadRequests.checkNamesFile(exchange);
         checkMetadata(exchange.getHeader(UPLOAD_METADATA));
         if (exchange.getContentLength() > 0
@@ -58,11 +59,15 @@ record TusRequest(HttpExchange exchange, String path) {
                         ID,
                         key.id().getFileId(),
                         key.isLive() ? "&" + LIVE : "");
-        String metadata = exchange.getHeader(UPLOAD_METADATA);
-        return metadata.isEmpty()
-                ? location
-                : location + "&" + METADATA + "="
-                        + UrlEscapers.urlFormParameterEscaper().escape(metadata);
+        return location
+                + formatParameter(METADATA, exchange.getHeader(UPLOAD_METADATA))
+                + formatParameter(UploadFeed.PARAMETER, Strings.nullToEmpty(key.feedName()));
+    }
+
+    private static String formatParameter(String name, String value) {
+        return value.isEmpty()
+                ? ""
+                : "&" + name + "=" + UrlEscapers.urlFormParameterEscaper().escape(value);
     }
 
     TusSessions.Key getKey(Token token) throws HttpStatusException {
@@ -74,9 +79,12 @@ record TusRequest(HttpExchange exchange, String path) {
         return createKey(token, fileId, getParameters().containsKey(LIVE));
     }
 
-    TusSessions.Key createKey(Token token, long fileId, boolean isLive) {
+    TusSessions.Key createKey(Token token, long fileId, boolean isLive) throws HttpStatusException {
         return new TusSessions.Key(
-                token, UploadId.newBuilder().setPath(path).setFileId(fileId).build(), isLive);
+                token,
+                UploadId.newBuilder().setPath(path).setFileId(fileId).build(),
+                isLive,
+                UploadFeed.findName(exchange));
     }
 
     String getMetadata() throws HttpStatusException {
@@ -109,7 +117,7 @@ record TusRequest(HttpExchange exchange, String path) {
     }
 
     private Map<String, String> getParameters() throws HttpStatusException {
-        return exchange.getParameters(ID, LIVE, METADATA);
+        return exchange.getParameters(ID, LIVE, METADATA, UploadFeed.PARAMETER);
     }
 
     private static String checkMetadata(String metadata) throws HttpStatusException {

@@ -46,7 +46,11 @@ final class TusSessions {
     };
 
     /** Identifies an upload. {@code isLive} means that it was created without a length, and is visible as it grows. */
-    record Key(Token token, UploadId id, boolean isLive) {}
+    record Key(
+            Token token,
+            UploadId id,
+            boolean isLive,
+            @Nullable String feedName) {}
 
     private record Target(Token token, String path) {}
 
@@ -125,7 +129,8 @@ final class TusSessions {
     }
 
     /** A file of known length appears whole or not at all. */
-    TusSession createSession(Token token, String path, OptionalLong uploadLength) throws IOException {
+    TusSession createSession(Token token, String path, @Nullable String feedName, OptionalLong uploadLength)
+            throws IOException {
         CreateFile.Builder request = CreateFile.newBuilder()
                 .setPath(path)
                 .setCreateParents(true)
@@ -136,7 +141,8 @@ final class TusSessions {
         LeaseFsOutputStream output =
                 sharedClient.withToken(token).getUploadClient().createFile(request.build());
         return new TusSession(
-                new UploadWriter(sharedClient.withToken(token), path, output, uploadLength.isEmpty(), flushSchedule),
+                new UploadWriter(
+                        sharedClient.withToken(token), path, feedName, output, uploadLength.isEmpty(), flushSchedule),
                 uploadLength);
     }
 
@@ -199,7 +205,12 @@ final class TusSessions {
                 sharedClient.withToken(key.token()).getUploadClient().resumeUpload(request.build());
         return new TusSession(
                 new UploadWriter(
-                        sharedClient.withToken(key.token()), key.id().getPath(), output, key.isLive(), flushSchedule),
+                        sharedClient.withToken(key.token()),
+                        key.id().getPath(),
+                        key.feedName(),
+                        output,
+                        key.isLive(),
+                        flushSchedule),
                 uploadLength);
     }
 

@@ -59,7 +59,9 @@ public final class UploadHandler {
                 EditConditions.evaluateUpload(exchange, client, path);
             }
             UploadWriter writer = createWriter(
-                    client, createRequest(path).setPublishOnClose(!isLive).setKeepIncomplete(!isLive));
+                    exchange,
+                    client,
+                    createRequest(path).setPublishOnClose(!isLive).setKeepIncomplete(!isLive));
             entry.startTimeout();
             return copyBody(exchange, writer, () -> {});
         }
@@ -81,17 +83,19 @@ public final class UploadHandler {
                 request.setPrecondition(precondition);
             }
         }
-        return createWriter(client, request);
+        return createWriter(exchange, client, request);
     }
 
     private static CreateFile.Builder createRequest(String path) {
         return CreateFile.newBuilder().setPath(path).setCreateParents(true);
     }
 
-    private UploadWriter createWriter(LeaseFsClient client, CreateFile.Builder request) throws IOException {
+    private UploadWriter createWriter(HttpExchange exchange, LeaseFsClient client, CreateFile.Builder request)
+            throws IOException {
         return new UploadWriter(
                 client,
                 request.getPath(),
+                UploadFeed.findName(exchange),
                 client.getUploadClient().createFile(request.build()),
                 !request.getPublishOnClose(),
                 flushSchedule);
@@ -131,7 +135,7 @@ public final class UploadHandler {
 
     /** Refuses a body that is not the file's content from its start. */
     private static void validateRequest(HttpExchange exchange) throws HttpStatusException {
-        exchange.requireNoParameters();
+        exchange.getParameters(UploadFeed.PARAMETER);
         UploadRequests.checkNamesFile(exchange);
         if (!exchange.getHeader("Content-Range").isEmpty()) {
             throw new HttpStatusException(HttpStatus.BAD_REQUEST_400, "an upload must not have a Content-Range header");

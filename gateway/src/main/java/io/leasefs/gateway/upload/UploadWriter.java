@@ -1,6 +1,5 @@
 package io.leasefs.gateway.upload;
 
-import io.leasefs.client.FeedMembership;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.LeaseFsOutputStream;
 import io.leasefs.client.recording.RecordingWriter;
@@ -34,7 +33,7 @@ final class UploadWriter {
 
     private final LeaseFsOutputStream output;
     private final FlushSchedule schedule;
-    private final FeedMembership feed;
+    private final UploadFeed feed;
 
     /** Null for an unpublished file. */
     private final @Nullable RecordingWriter recording;
@@ -44,8 +43,13 @@ final class UploadWriter {
     private long receivedLength;
 
     UploadWriter(
-            LeaseFsClient client, String path, LeaseFsOutputStream output, boolean isVisible, FlushSchedule schedule) {
-        this.feed = new FeedMembership(client, path, output.getFileId());
+            LeaseFsClient client,
+            String path,
+            @Nullable String feedName,
+            LeaseFsOutputStream output,
+            boolean isVisible,
+            FlushSchedule schedule) {
+        this.feed = new UploadFeed(client, path, output.getFileId(), isVisible ? feedName : null);
         this.output = output;
         this.schedule = schedule;
         this.recording = isVisible ? new RecordingWriter(output, this::watchFlush) : null;
@@ -117,6 +121,7 @@ final class UploadWriter {
         if (recording == null) {
             output.close();
         } else {
+            feed.markComplete(recording.isContainer());
             recording.closeAtEnd();
         }
     }
@@ -157,7 +162,7 @@ final class UploadWriter {
 
     private synchronized void startFlush() {
         if (recording != null) {
-            // An upload that ends before its first flush is not registered as a feed.
+            // An unnamed upload that ends before its first flush is not registered as a feed.
             feed.joinFeed();
             recording.startFlush();
         } else if (output.getPosition() > output.getFlushedLength()) {

@@ -81,7 +81,7 @@ public final class EditBatcher {
         }
         if (!LogFormat.isSupported(edit, selectFormatVersion())) {
             FeedEdit feedEdit = edit.getClientEdit().getFeed();
-            boolean isOptional = feedEdit.hasJoinFileId() || feedEdit.hasInterruptedFileId();
+            boolean isOptional = feedEdit.hasJoinFileId() || feedEdit.hasInterruptedFileId() || feedEdit.hasReport();
             loop.execute(() -> callback.accept(isOptional ? FEEDS_UNSUPPORTED : UPGRADE_INCOMPLETE));
             return;
         }

@@ -31,6 +31,8 @@ final class FeedEditor implements StateListener {
     private final FileEditor fileEditor;
     private final IdAllocator idAllocator;
     private final FeedSources sources;
+    private final FeedGroups groups;
+    private final FeedReports reports;
     private final SessionTable sessions;
     private final TokenTable tokens;
     private Edit currentEdit = Edit.getDefaultInstance();
@@ -53,6 +55,8 @@ final class FeedEditor implements StateListener {
         this.sessions = sessions;
         this.tokens = tokens;
         this.sources = new FeedSources(feeds, namespace);
+        this.groups = new FeedGroups(feeds);
+        this.reports = new FeedReports(feeds, namespace);
     }
 
     void startEdit(Edit edit, long editTimeMillis) {
@@ -78,6 +82,7 @@ final class FeedEditor implements StateListener {
             case CLAIM -> claimFeed(name, sessionId, edit.getClaim());
             case JOIN_FILE_ID -> joinFeed(name, sessionId, edit.getJoinFileId());
             case INTERRUPTED_FILE_ID -> markInterrupted(name, sessionId, edit.getInterruptedFileId());
+            case REPORT -> reports.applyReport(name, sessionId, edit.getReport());
             case DISMISS -> {
                 return FeedResult.newBuilder()
                         .setDismissedCount(dismissFeeds(FilePath.parse(name)))
@@ -86,7 +91,7 @@ final class FeedEditor implements StateListener {
             case OPERATION_NOT_SET ->
                 throw LeaseFsException.create(INVALID_ARGUMENT, "the edit has no known operation");
         }
-        FeedRecord feed = getFeed(name);
+        FeedRecord feed = feeds.getFeed(name);
         return FeedResult.newBuilder()
                 .addAllOpenFileIds(feed.getOpenFileIdsList())
                 .addAllRecoveredFiles(feed.getRecoveredFilesList())
@@ -101,12 +106,13 @@ final class FeedEditor implements StateListener {
         FeedOwner owner = request.getFeedOwner();
         String name = FilePath.parse(owner.getName()).toString();
         feeds.reserveCapacity(name, timeMillis);
-        if (owner.getRecorderId() == NO_RECORDER_ID || getFeed(name).getRecorderId() != owner.getRecorderId()) {
+        if (owner.getRecorderId() == NO_RECORDER_ID || feeds.getFeed(name).getRecorderId() != owner.getRecorderId()) {
             throw createFeedLost(name);
         }
         LeaseGrant grant = fileEditor.createFile(sessionId, request, timeMillis, currentEdit);
-        feeds.putFeed(getFeed(name).toBuilder()
+        feeds.putFeed(feeds.getFeed(name).toBuilder()
                 .addOpenFileIds(grant.getLease().getFileId())
+                .setHasOwnName(isVersion8() && !name.equals(request.getPath()))
                 .build());
         return grant;
     }
@@ -136,10 +142,13 @@ final class FeedEditor implements StateListener {
             changedFeed.addOpenFileIds(before.id());
         }
         putFeeds(changedFeed, ownFeed);
+        if (isMember) {
+            groups.linkSuccessor(changedFeed.build(), timeMillis);
+        }
     }
 
     private @Nullable FeedRecord separateIfAbnormal(FeedRecord.Builder feed, FileInode file) {
-        return isVersion7() && feed.getHasEndedAbnormally() && !feed.getDeletesEmptyFiles()
+        return isVersion7() && !isVersion8() && feed.getHasEndedAbnormally() && !feed.getDeletesEmptyFiles()
                 ? sources.separateEndedFile(feed, file, timeMillis)
                 : null;
     }
@@ -153,6 +162,10 @@ final class FeedEditor implements StateListener {
 
     private boolean isVersion7() {
         return namespace.getLogFormatVersion() >= LogFormat.VERSION_7;
+    }
+
+    private boolean isVersion8() {
+        return namespace.getLogFormatVersion() >= LogFormat.VERSION_8;
     }
 
     /** Returns whether the current edit ends a lease because its writer is gone, rather than to stop the writer. */
@@ -182,10 +195,17 @@ final class FeedEditor implements StateListener {
             feed.setHasEndedAbnormally(feed.getHasEndedAbnormally() || isAbnormal);
             return;
         }
-        if (isVersion7() && !isAbnormal && !feed.getDeletesEmptyFiles()) {
+        if (isVersion7() && !isVersion8() && !isAbnormal && !feed.getDeletesEmptyFiles()) {
             feed.setIsSeries(feed.getIsSeries() || FeedSources.isRollOver(feed, before.id(), timeMillis));
         }
-        feed.setLastFileId(before.id()).setHasEndedAbnormally(isAbnormal).setChangeTimeMillis(timeMillis);
+        feed.setLastFileId(before.id()).setHasEndedAbnormally(isAbnormal);
+        if (!isVersion8() || length != feed.getJoinedLength()) {
+            feed.setChangeTimeMillis(timeMillis);
+        }
+        if (isVersion8()) {
+            feed.setRetentionEndMillis(
+                    Math.max(feed.getRetentionEndMillis(), timeMillis + FeedTable.ENDED_FEED_LIFETIME_MILLIS));
+        }
         // A second recovery of a file includes the bytes that another writer has appended.
         boolean isListed =
                 isVersion7() && feed.getRecoveredFilesList().stream().anyMatch(file -> file.getFileId() == before.id());
@@ -210,39 +230,49 @@ final class FeedEditor implements StateListener {
         }
         if (feeds.findFeed(name) == null) {
             feeds.reserveCapacity(name, timeMillis);
-        } else if (getFeed(name).getRecorderId() != claim.getRecorderId()) {
-            if (claim.getMode() == ClaimFeed.Mode.RESUME && !isOwnerUnknown(getFeed(name))) {
+        } else if (feeds.getFeed(name).getRecorderId() != claim.getRecorderId()) {
+            if (claim.getMode() == ClaimFeed.Mode.RESUME && !isOwnerUnknown(feeds.getFeed(name))) {
                 throw createFeedLost(name);
             }
-            if (claim.getMode() == ClaimFeed.Mode.START && hasWriter(getFeed(name))) {
+            if (claim.getMode() == ClaimFeed.Mode.START && hasWriter(feeds.getFeed(name))) {
                 throw createFeedHeld(name);
             }
         }
         fenceFiles(name, sessionId);
-        FeedRecord.Builder feed = getFeed(name).toBuilder();
+        FeedRecord.Builder feed = feeds.getFeed(name).toBuilder();
         if (claim.getMode() != ClaimFeed.Mode.RESUME || feed.getChangeTimeMillis() == 0) {
-            feed.setChangeTimeMillis(timeMillis);
+            recordWriterStart(feed);
         }
         feeds.putFeed(recordOwnerChange(feed)
+                .clearGroupName()
+                .clearJoinedLength()
                 .setRecorderId(claim.getRecorderId())
                 .setIsSeries(claim.getIsSeries())
                 .setDeletesEmptyFiles(true)
                 .build());
     }
 
+    /** The silence of a stopped feed continues until it gets data, so a writer that restarts in a loop hides no alert. */
+    private FeedRecord.Builder recordWriterStart(FeedRecord.Builder feed) {
+        if (!isVersion8() || !FeedTable.hasStopped(feed.build())) {
+            feed.setChangeTimeMillis(timeMillis);
+        }
+        return feed.clearHasSourceEnded();
+    }
+
     /** Leaves alone the files that have been moved to where the session's token cannot reach them. */
     private void fenceFiles(String name, long sessionId) throws LeaseFsException {
         // The root token has no entry.
         TokenEntry token = isVersion7() ? tokens.findToken(sessions.getOwnerTokenHash(sessionId)) : null;
-        for (long fileId : getFeed(name).getOpenFileIdsList()) {
+        for (long fileId : feeds.getFeed(name).getOpenFileIdsList()) {
             if (namespace.findFile(fileId) == null) {
                 continue;
             }
             if (token == null || token.coversAllPaths() || isCovered(token, fileId)) {
                 fileEditor.revokeLease(fileId);
-            } else if (!getFeed(name).getDeletesEmptyFiles()) {
+            } else if (!feeds.getFeed(name).getDeletesEmptyFiles()) {
                 // In a claimed feed, the file would be deleted if it closed empty.
-                FeedRecord.Builder feed = getFeed(name).toBuilder();
+                FeedRecord.Builder feed = feeds.getFeed(name).toBuilder();
                 removeOpenFile(feed, fileId);
                 feeds.putFeed(feed.build());
             }
@@ -278,6 +308,11 @@ final class FeedEditor implements StateListener {
         feeds.removeStaleFileIds(fileId -> namespace.findInode(fileId) instanceof FileInode file && file.isOpen());
     }
 
+    /** Part of applying the first entry of log version 8. */
+    void splitSharedFeeds() {
+        groups.splitSharedFeeds(namespace);
+    }
+
     private FeedRecord.Builder recordOwnerChange(FeedRecord.Builder feed) {
         return isVersion7() ? feed.setOwnerGeneration(idAllocator.getGeneration()) : feed;
     }
@@ -291,8 +326,8 @@ final class FeedEditor implements StateListener {
         if (previousFeed != null && previousFeed.getOpenFileIdsList().contains(fileId)) {
             return;
         }
-        String name = isVersion7() ? sources.selectFeedName(getFeed(requestedName), file) : requestedName;
-        if (getFeed(name).getRecorderId() != NO_RECORDER_ID && hasWriter(getFeed(name))) {
+        String name = selectFeedName(requestedName, file);
+        if (feeds.getFeed(name).getRecorderId() != NO_RECORDER_ID && hasWriter(feeds.getFeed(name))) {
             throw createFeedHeld(name);
         }
         feeds.reserveCapacity(name, timeMillis);
@@ -302,27 +337,35 @@ final class FeedEditor implements StateListener {
             feeds.putFeed(previousFeed.toBuilder()
                     .clearLastFileId()
                     .clearHasEndedAbnormally()
+                    .clearHasSourceEnded()
                     .clearIsSeries()
                     .build());
         }
-        FeedRecord feed = getFeed(name);
-        boolean followsNormalEnd =
-                feed.getLastFileId() != 0 && feed.getLastFileId() != fileId && !feed.getHasEndedAbnormally();
-        // From version 7 on, an overlap counts as a roll-over only if the earlier file then ends.
-        boolean isSuccessor = isVersion7()
-                ? followsNormalEnd
-                        && feed.getOpenFileIdsCount() == 0
-                        && timeMillis - feed.getChangeTimeMillis() <= FeedTable.MAX_SERIES_GAP_MILLIS
-                : followsNormalEnd || feed.getOpenFileIdsCount() > 0;
-        feeds.putFeed(recordOwnerChange(feed.toBuilder())
-                .setHasSeveralSources(feed.getHasSeveralSources() && !isSuccessor)
+        FeedRecord.Builder feed = recordWriterStart(feeds.getFeed(name).toBuilder());
+        if (isVersion8()) {
+            feed.clearIsSeries()
+                    .setGroupName(FeedGroups.isGroupName(requestedName) ? requestedName : "")
+                    .setHasOwnName(!name.equals(namespace.describeInode(file)))
+                    .setJoinedLength(file.flushPoint());
+        } else if (FeedSources.isSuccessor(feeds.getFeed(name), fileId, timeMillis, isVersion7())) {
+            feed.clearHasSeveralSources().setIsSeries(true);
+        }
+        feeds.putFeed(recordOwnerChange(feed)
                 .addOpenFileIds(fileId)
-                .setIsSeries(feed.getIsSeries() || isSuccessor)
-                .setChangeTimeMillis(timeMillis)
                 .clearRecorderId()
                 .clearDeletesEmptyFiles()
                 .clearInterruptedFileId()
                 .build());
+        groups.linkPredecessor(feeds.getFeed(name), timeMillis);
+    }
+
+    private String selectFeedName(String requestedName, FileInode file) throws LeaseFsException {
+        if (isVersion8()) {
+            return FeedGroups.isGroupName(requestedName)
+                    ? FilePath.parse(namespace.describeInode(file)).toString()
+                    : requestedName;
+        }
+        return isVersion7() ? sources.selectFeedName(feeds.getFeed(requestedName), file) : requestedName;
     }
 
     private void markInterrupted(String name, long sessionId, long fileId) {
@@ -333,7 +376,7 @@ final class FeedEditor implements StateListener {
                 && file != null
                 && file.lease() != null
                 && file.lease().sessionId() == sessionId;
-        if (feed != null && (feed.getName().equals(name) || isWriter)) {
+        if (feed != null && (feed.getName().equals(name) || feed.getGroupName().equals(name) || isWriter)) {
             // A reopened file ends at its next close, and must stay in this feed until then.
             boolean hasEnded = feed.getLastFileId() == fileId
                     && !(namespace.getLogFormatVersion() >= LogFormat.VERSION_7
@@ -347,13 +390,13 @@ final class FeedEditor implements StateListener {
 
     private int dismissFeeds(FilePath path) throws LeaseFsException {
         FeedRecord feedOfFile = findFeedOfFile(path);
-        if (feedOfFile != null && FeedTable.hasStopped(feedOfFile)) {
+        if (feedOfFile != null && isDismissible(feedOfFile)) {
             dismissFeed(feedOfFile);
             return 1;
         }
         int dismissedCount = 0;
         for (FeedRecord feed : feeds.listFeedsWithPrefix(path.toString())) {
-            if (FeedTable.hasStopped(feed) && FilePath.parse(feed.getName()).startsWith(path)) {
+            if (isDismissible(feed) && isAtOrBelow(feed.getName(), path)) {
                 dismissFeed(feed);
                 dismissedCount++;
             }
@@ -361,10 +404,28 @@ final class FeedEditor implements StateListener {
         return dismissedCount;
     }
 
-    /** Keeps the recovered lengths, without which a recorder that returns would repeat its input. */
+    private boolean isAtOrBelow(String name, FilePath path) throws LeaseFsException {
+        // Renames can make the path that names a feed too long to parse.
+        return isVersion8()
+                ? path.isRoot() || (name + "/").startsWith(path + "/")
+                : FilePath.parse(name).startsWith(path);
+    }
+
+    private boolean isDismissible(FeedRecord feed) {
+        return FeedTable.hasStopped(feed)
+                || feed.getAlertsCount() > 0
+                || (isVersion8() && feed.getOpenFileIdsCount() == 0 && feed.getLastFileId() != 0);
+    }
+
+    /** Keeps the claim and the recovered lengths, without which a recorder that returns would fail or repeat its input. */
     private void dismissFeed(FeedRecord feed) {
-        if (isVersion7() && feed.getRecoveredFilesCount() > 0) {
+        if (feed.getOpenFileIdsCount() > 0) {
+            feeds.putFeed(feed.toBuilder().clearAlerts().build());
+        } else if ((isVersion7() && feed.getRecoveredFilesCount() > 0)
+                || (isVersion8() && feed.getRecorderId() != NO_RECORDER_ID)) {
             feeds.putFeed(feed.toBuilder()
+                    .clearAlerts()
+                    .clearHasSourceEnded()
                     .clearHasEndedAbnormally()
                     .clearIsSeries()
                     .clearLastFileId()
@@ -385,11 +446,6 @@ final class FeedEditor implements StateListener {
 
     private boolean hasWriter(FeedRecord feed) {
         return feed.getOpenFileIdsList().stream().anyMatch(sources::hasWriter);
-    }
-
-    private FeedRecord getFeed(String name) {
-        FeedRecord feed = feeds.findFeed(name);
-        return feed != null ? feed : FeedRecord.newBuilder().setName(name).build();
     }
 
     private static LeaseFsException createFeedHeld(String name) {

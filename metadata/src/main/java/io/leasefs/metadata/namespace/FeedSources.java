@@ -6,9 +6,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells the files of one source from those of its neighbors. {@code /lot/camera-1.ts} and {@code /lot/camera-2.ts} join
- * the same feed, as {@code part-1.ts} and {@code part-2.ts} do, but they are open at the same time. The file of such a
- * neighbor gets a feed of its own when it ends abnormally, so that the other sources do not hide it.
+ * The rules of log versions 4 and 7 for joined files, which remain only to replay those logs. There, writers whose paths
+ * differ by a number share one feed, and the file of one gets a feed of its own when it ends abnormally beside another.
  */
 final class FeedSources {
     /** Matches the varying part of a path if that ends with a number which is not a time. */
@@ -32,6 +31,17 @@ final class FeedSources {
     String selectFeedName(FeedRecord feed, FileInode file) {
         String path = feed.getOpenFileIdsCount() < MAX_SHARING_FILE_COUNT ? null : findOwnName(feed, file);
         return path == null ? feed.getName() : path;
+    }
+
+    /** Returns whether a file that joins {@code feed} makes it a series. In version 7 an overlap does not yet. */
+    static boolean isSuccessor(FeedRecord feed, long fileId, long timeMillis, boolean isVersion7) {
+        boolean followsNormalEnd =
+                feed.getLastFileId() != 0 && feed.getLastFileId() != fileId && !feed.getHasEndedAbnormally();
+        return isVersion7
+                ? followsNormalEnd
+                        && feed.getOpenFileIdsCount() == 0
+                        && timeMillis - feed.getChangeTimeMillis() <= FeedTable.MAX_SERIES_GAP_MILLIS
+                : followsNormalEnd || feed.getOpenFileIdsCount() > 0;
     }
 
     /** Returns whether the only open file of {@code feed} has followed the one with {@code endedFileId}. */

@@ -3,6 +3,7 @@ package io.leasefs.metadata.namespace;
 import static io.leasefs.protocol.wire.ErrorCode.NO_SPACE;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Streams;
 import io.leasefs.metadata.wire.FeedRecord;
 import io.leasefs.protocol.error.LeaseFsException;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -15,6 +16,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The logged feeds, by name and by file. It is bounded: it forgets ended feeds after a time, and when it is full. */
@@ -23,7 +25,13 @@ public final class FeedTable {
     private static final int OVERHEAD_BYTES_PER_FEED = 256;
     private static final int MAX_OPEN_FILES_PER_FEED = 64;
 
-    /** If a feed's next file starts within this time after a normal end, the feed counts as a series of files. */
+    /** The longest silence of a healthy feed, and the longest gap or overlap between two of its files. */
+    public static final long MAX_SILENCE_MILLIS = 10_000;
+
+    /** For how long a feed stays listed after an end that raises no alert. */
+    public static final long ENDED_FEED_LIFETIME_MILLIS = Duration.ofDays(1).toMillis();
+
+    /** Before log version 8, a file that starts within this time after a normal end makes its feed a series of files. */
     static final long MAX_SERIES_GAP_MILLIS = Duration.ofMinutes(1).toMillis();
 
     static final long STOPPED_FEED_LIFETIME_MILLIS = Duration.ofDays(30).toMillis();
@@ -32,16 +40,26 @@ public final class FeedTable {
     private final Long2ObjectOpenHashMap<String> namesByFileId = new Long2ObjectOpenHashMap<>();
     private final TreeSet<FeedRecord> endedFeeds =
             new TreeSet<>(Comparator.comparingLong(FeedTable::getRemovalTime).thenComparing(FeedRecord::getName));
+    private final TreeSet<FeedRecord> groupedFeeds = new TreeSet<>(Comparator.comparing(FeedRecord::getGroupName)
+            .thenComparingLong(FeedRecord::getChangeTimeMillis)
+            .thenComparing(FeedRecord::getName));
     private long chargedBytes;
 
     /** Returns whether a feed has no open file, although it ended abnormally or should have continued. */
     public static boolean hasStopped(FeedRecord feed) {
-        return feed.getOpenFileIdsCount() == 0 && (feed.getHasEndedAbnormally() || feed.getIsSeries());
+        return feed.getOpenFileIdsCount() == 0
+                && (feed.getHasEndedAbnormally() || feed.getIsSeries() || feed.getHasSourceEnded());
     }
 
     /** Returns all feeds in name order. */
     public Collection<FeedRecord> getFeeds() {
         return Collections.unmodifiableCollection(feedsByName.values());
+    }
+
+    /** Returns an empty record if no feed has {@code name}. */
+    FeedRecord getFeed(String name) {
+        FeedRecord feed = findFeed(name);
+        return feed != null ? feed : FeedRecord.newBuilder().setName(name).build();
     }
 
     public @Nullable FeedRecord findFeed(String name) {
@@ -58,6 +76,17 @@ public final class FeedTable {
         return feedsByName.tailMap(prefix).values().stream()
                 .takeWhile(feed -> feed.getName().startsWith(prefix))
                 .toList();
+    }
+
+    /** Returns the feeds of a group, the most recently changed one first. */
+    Stream<FeedRecord> streamGroup(String groupName) {
+        FeedRecord end = FeedRecord.newBuilder()
+                .setGroupName(groupName)
+                .setChangeTimeMillis(Long.MAX_VALUE)
+                .build();
+        // The stream of a subset would first count its elements.
+        return Streams.stream(groupedFeeds.headSet(end, false).descendingIterator())
+                .takeWhile(feed -> feed.getGroupName().equals(groupName));
     }
 
     /** Makes room for another file in the feed {@code name}. */
@@ -85,6 +114,9 @@ public final class FeedTable {
         if (feed.getOpenFileIdsCount() == 0) {
             endedFeeds.add(feed);
         }
+        if (!feed.getGroupName().isEmpty()) {
+            groupedFeeds.add(feed);
+        }
     }
 
     void removeFeed(String name) {
@@ -94,6 +126,7 @@ public final class FeedTable {
             feed.getOpenFileIdsList().forEach(fileId -> namesByFileId.remove((long) fileId));
             namesByFileId.remove(feed.getLastFileId());
             endedFeeds.remove(feed);
+            groupedFeeds.remove(feed);
         }
     }
 
@@ -126,6 +159,9 @@ public final class FeedTable {
     private static long getRemovalTime(FeedRecord feed) {
         return Math.max(
                 feed.getRetentionEndMillis(),
-                feed.getChangeTimeMillis() + (hasStopped(feed) ? STOPPED_FEED_LIFETIME_MILLIS : MAX_SERIES_GAP_MILLIS));
+                feed.getChangeTimeMillis()
+                        + (hasStopped(feed) || feed.getAlertsCount() > 0
+                                ? STOPPED_FEED_LIFETIME_MILLIS
+                                : MAX_SERIES_GAP_MILLIS));
     }
 }

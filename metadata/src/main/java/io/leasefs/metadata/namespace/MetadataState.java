@@ -276,6 +276,7 @@ public final class MetadataState {
                     .formatted(index, version, LogFormat.READABLE_VERSIONS));
         }
         boolean startsVersion7 = getLogFormatVersion() < LogFormat.VERSION_7 && version >= LogFormat.VERSION_7;
+        boolean startsVersion8 = getLogFormatVersion() < LogFormat.VERSION_8 && version >= LogFormat.VERSION_8;
         namespace.raiseLogFormatVersion(version);
         if (startsVersion7) {
             feedEditor.removeStaleFileIds();
@@ -283,6 +284,9 @@ public final class MetadataState {
             if (idAllocator.getGeneration() > 0) {
                 feedEditor.confirmOwners();
             }
+        }
+        if (startsVersion8) {
+            feedEditor.splitSharedFeeds();
         }
         appliedIndex = index;
         namespace.advanceExpiryClock(entry.getExpiryClockMillis());

@@ -247,6 +247,12 @@ public final class Diagnosis {
                         "feed_without_successor",
                         "These are the last files of feeds that roll over, and no file follows them: " + names,
                         FEED_REMEDY);
+            case SOURCE_ENDED ->
+                addFinding(
+                        false,
+                        "feed_source_ended",
+                        "The live input of these recordings has ended, and no file follows them: " + names,
+                        FEED_REMEDY);
             default -> {}
         }
     }
@@ -266,6 +272,29 @@ public final class Diagnosis {
                             + (areAllDown ? " No gateway is left, so HTTP uploads and downloads fail." : ""),
                     "Start them. For one that will not return, run `leasefs admin forget-gateway NAME`.");
         }
+        findLastStoppedGateway()
+                .ifPresent(
+                        gateway -> addFinding(
+                                true,
+                                "no_gateway",
+                                "All gateways have stopped, the last one being %s. HTTP uploads and downloads fail."
+                                        .formatted(gateway.getName()),
+                                "Start a gateway. If the cluster needs none, run `leasefs admin forget-gateway NAME` with that name."));
+    }
+
+    /** Returns the gateway that stopped last, unless another is listed or an operator has forgotten one since. */
+    private Optional<NodeStatus> findLastStoppedGateway() {
+        return streamStatuses()
+                .flatMap(status -> status.getStoppedGatewaysList().stream())
+                .max(Comparator.comparingLong(NodeStatus::getUpdateTimeMillis)
+                        .thenComparing(NodeStatus::getIsForgotten))
+                .filter(gateway -> !gateway.getIsForgotten() && listGateways().isEmpty());
+    }
+
+    /** Returns whether an alert concerns the gateways. */
+    public boolean hasGatewayProblem() {
+        return listGateways().stream().anyMatch(Diagnosis::isDown)
+                || findLastStoppedGateway().isPresent();
     }
 
     private void checkCertificates() {

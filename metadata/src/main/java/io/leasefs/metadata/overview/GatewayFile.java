@@ -19,7 +19,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class GatewayFile {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayFile.class);
-    private static final Pattern LINE = Pattern.compile("(?:(running|stopped) (\\d{1,18}) )?(.*)", Pattern.DOTALL);
+    private static final Pattern LINE =
+            Pattern.compile("(?:(running|stopped|forgotten) (\\d{1,18}) )?(.*)", Pattern.DOTALL);
 
     private final Path file;
     private final Executor executor;
@@ -52,15 +53,16 @@ public final class GatewayFile {
         MatchResult fields = LINE.matcher(line).results().findFirst().orElseThrow();
         return NodeStatus.newBuilder()
                 .setIsGateway(true)
-                .setIsStopped("stopped".equals(fields.group(1)))
+                .setIsStopped("stopped".equals(fields.group(1)) || "forgotten".equals(fields.group(1)))
+                .setIsForgotten("forgotten".equals(fields.group(1)))
                 .setUpdateTimeMillis(Long.parseLong(Objects.requireNonNullElse(fields.group(2), "0")))
                 .setName(fields.group(3))
                 .build();
     }
 
     private static String formatLine(NodeStatus gateway) {
-        return (gateway.getIsStopped() ? "stopped " : "running ") + gateway.getUpdateTimeMillis() + " "
-                + gateway.getName();
+        String state = gateway.getIsForgotten() ? "forgotten" : gateway.getIsStopped() ? "stopped" : "running";
+        return state + " " + gateway.getUpdateTimeMillis() + " " + gateway.getName();
     }
 
     private synchronized void writeLatestGateways() {

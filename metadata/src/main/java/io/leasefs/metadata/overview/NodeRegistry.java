@@ -73,8 +73,8 @@ public final class NodeRegistry {
 
     public void forgetNode(String name) {
         Entry entry = entriesByName.remove(name);
-        if (entry != null && entry.node.getIsGateway()) {
-            recordStoppedGateway(name);
+        if ((entry != null && entry.node.getIsGateway()) || stoppedGatewaysByName.containsKey(name)) {
+            recordStoppedGateway(name, true);
         }
     }
 
@@ -85,8 +85,12 @@ public final class NodeRegistry {
 
     public void describeNodes(ClusterStatus.Builder status) {
         status.getServerBuilder().mergeFrom(localFields);
-        if (entriesByName.values().removeIf(this::isOutdated)) {
-            reportGateways();
+        for (Entry entry :
+                entriesByName.values().stream().filter(this::isOutdated).toList()) {
+            entriesByName.remove(entry.node.getName());
+            if (entry.node.getIsGateway()) {
+                recordStoppedGateway(entry.node.getName(), false);
+            }
         }
         for (Entry entry : entriesByName.values()) {
             status.addNodes(entry.node.toBuilder().setSilentMillis(getAge(entry).toMillis()));
@@ -94,10 +98,11 @@ public final class NodeRegistry {
         status.addAllStoppedGateways(stoppedGatewaysByName.values());
     }
 
-    private void recordHeartbeat(NodeHeartbeat heartbeat) {
+    void recordHeartbeat(NodeHeartbeat heartbeat) {
         NodeStatus node = heartbeat.getNode().toBuilder()
                 .setUpdateTimeMillis(loop.getWallClockMillis())
                 .clearIsStopped()
+                .clearIsForgotten()
                 .build();
         if (node.getName().length() > MAX_NAME_LENGTH) {
             return;
@@ -108,7 +113,7 @@ public final class NodeRegistry {
         Entry previous = entriesByName.remove(node.getName());
         if (heartbeat.getIsStopping()) {
             if (node.getIsGateway()) {
-                recordStoppedGateway(node.getName());
+                recordStoppedGateway(node.getName(), false);
             }
         } else if ((node.getIsGateway() || isExpiring) && entriesByName.size() < MAX_NODE_COUNT) {
             entriesByName.put(node.getName(), new Entry(node, loop.getNanoTime(), false));
@@ -123,13 +128,14 @@ public final class NodeRegistry {
         }
     }
 
-    private void recordStoppedGateway(String name) {
+    private void recordStoppedGateway(String name, boolean isForgotten) {
         stoppedGatewaysByName.putLast(
                 name,
                 NodeStatus.newBuilder()
                         .setName(name)
                         .setIsGateway(true)
                         .setIsStopped(true)
+                        .setIsForgotten(isForgotten)
                         .setUpdateTimeMillis(loop.getWallClockMillis())
                         .build());
         if (stoppedGatewaysByName.size() > MAX_STOPPED_GATEWAY_COUNT) {

@@ -1,30 +1,39 @@
 package io.leasefs.metadata.overview;
 
+import static io.leasefs.metadata.alert.Alerts.createAlert;
+import static io.leasefs.metadata.alert.Alerts.joinNames;
+import static io.leasefs.protocol.wire.RecordingStatus.State.ENDED;
 import static io.leasefs.protocol.wire.RecordingStatus.State.ENDED_ABNORMALLY;
 import static io.leasefs.protocol.wire.RecordingStatus.State.FLUSHING;
 import static io.leasefs.protocol.wire.RecordingStatus.State.NEVER_STARTED;
 import static io.leasefs.protocol.wire.RecordingStatus.State.NO_SUCCESSOR;
 import static io.leasefs.protocol.wire.RecordingStatus.State.OPENED;
 import static io.leasefs.protocol.wire.RecordingStatus.State.RECOVERING;
+import static io.leasefs.protocol.wire.RecordingStatus.State.SOURCE_ENDED;
 import static io.leasefs.protocol.wire.RecordingStatus.State.STALLED;
 
 import com.google.common.collect.Iterators;
 import io.leasefs.metadata.namespace.FeedTable;
 import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.namespace.LogFormat;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.report.FlushTracker;
 import io.leasefs.metadata.report.FlushTracker.History;
 import io.leasefs.metadata.wire.FeedRecord;
 import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.CreateFile;
+import io.leasefs.protocol.wire.FeedAlert;
 import io.leasefs.protocol.wire.RecordingProblem;
 import io.leasefs.protocol.wire.RecordingStatus;
 import io.leasefs.protocol.wire.RecordingStatus.State;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 /** Determines the recording state of each open file, and of each feed that has no open file. Confined to the loop. */
 public final class RecordingMonitor {
     /** The longest silence of a healthy recording, also between two files. */
-    private static final long MAX_SILENCE_MILLIS = 10_000;
+    private static final long MAX_SILENCE_MILLIS = FeedTable.MAX_SILENCE_MILLIS;
 
     private static final long SUMMARY_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int MAX_NAMED_COUNT = 10;
@@ -40,7 +49,7 @@ public final class RecordingMonitor {
     private final EventLoop loop;
     private final MetadataState state;
     private final FlushTracker flushes;
-    private @Nullable List<RecordingProblem> summary;
+    private @Nullable ClusterStatus summary;
     private long summaryNanoTime;
 
     public RecordingMonitor(EventLoop loop, MetadataState state, FlushTracker flushes) {
@@ -49,8 +58,8 @@ public final class RecordingMonitor {
         this.flushes = flushes;
     }
 
-    /** Counts the recordings in each state that needs attention. Status requests share one pass per second. */
-    public List<RecordingProblem> summarizeProblems() {
+    /** Returns the {@code recording_problems} and the recorders' {@code alerts}. Status requests share one pass per second. */
+    public ClusterStatus summarizeProblems() {
         if (summary == null || loop.getNanoTime() - summaryNanoTime >= SUMMARY_LIFETIME_NANOS) {
             var problems = new EnumMap<State, RecordingProblem.Builder>(State.class);
             for (long fileId : state.getOpenFiles().listAllFileIds()) {
@@ -60,9 +69,21 @@ public final class RecordingMonitor {
             for (FeedRecord feed : state.getFeeds().getFeeds()) {
                 addProblem(problems, judgeFeed(feed), () -> describePath(feed));
             }
-            summary = problems.values().stream()
-                    .map(RecordingProblem.Builder::build)
-                    .toList();
+            ClusterStatus.Builder status = ClusterStatus.newBuilder();
+            problems.values().forEach(status::addRecordingProblems);
+            describeAlerts(FeedAlert.Kind.UNPLAYABLE)
+                    .ifPresent(text -> status.addAlerts(createAlert(
+                            "feed_unplayable",
+                            "These feeds store files that will not play: " + text,
+                            "Change the encoder's options as the message says, and restart it.")));
+            describeAlerts(FeedAlert.Kind.UNPARSED_INPUT)
+                    .ifPresent(
+                            text -> status.addAlerts(
+                                    createAlert(
+                                            "feed_unparsed_input",
+                                            "These feeds have stored input that does not parse: " + text,
+                                            "Check the source and the `.unparsed` files, then run `leasefs admin dismiss-feeds PATH`.")));
+            summary = status.build();
             summaryNanoTime = loop.getNanoTime();
         }
         return summary;
@@ -70,8 +91,8 @@ public final class RecordingMonitor {
 
     /** Describes each recording that exists now when the iterator reaches it. Other work may run between two steps. */
     Iterator<RecordingStatus> iterateRecordings() {
-        List<String> stoppedNames = state.getFeeds().getFeeds().stream()
-                .filter(FeedTable::hasStopped)
+        List<String> endedNames = state.getFeeds().getFeeds().stream()
+                .filter(feed -> feed.getOpenFileIdsCount() == 0)
                 .map(FeedRecord::getName)
                 .toList();
         return Iterators.concat(
@@ -79,15 +100,27 @@ public final class RecordingMonitor {
                         .mapToObj(this::describeFile)
                         .filter(Objects::nonNull)
                         .iterator(),
-                stoppedNames.stream()
+                endedNames.stream()
                         .map(this::describeFeed)
                         .filter(Objects::nonNull)
                         .iterator());
     }
 
+    private Optional<String> describeAlerts(FeedAlert.Kind kind) {
+        var descriptions = new ArrayList<String>();
+        for (FeedRecord feed : state.getFeeds().getFeeds()) {
+            for (FeedAlert alert : feed.getAlertsList()) {
+                if (alert.getKind() == kind) {
+                    descriptions.add(feed.getName() + " (" + alert.getMessage() + ")");
+                }
+            }
+        }
+        return descriptions.isEmpty() ? Optional.empty() : Optional.of(joinNames(descriptions) + ".");
+    }
+
     private static void addProblem(
             EnumMap<State, RecordingProblem.Builder> problems, @Nullable State state, Supplier<String> name) {
-        if (state != null && state != OPENED && state != FLUSHING && state != RECOVERING) {
+        if (state != null && state != OPENED && state != FLUSHING && state != RECOVERING && state != ENDED) {
             RecordingProblem.Builder problem = problems.computeIfAbsent(
                     state, _ -> RecordingProblem.newBuilder().setState(state));
             problem.setCount(problem.getCount() + 1);
@@ -116,18 +149,25 @@ public final class RecordingMonitor {
         return feed != null && getAgeMillis(feed) > MAX_SILENCE_MILLIS ? NEVER_STARTED : OPENED;
     }
 
-    /** Returns null unless the feed has stopped. Deleting a single recording dismisses it. */
+    /** Returns null if the feed has an open file, or is not listed. Deleting the file that names a feed dismisses it. */
     private @Nullable State judgeFeed(FeedRecord feed) {
-        if (!FeedTable.hasStopped(feed)
-                || (!feed.getIsSeries() && feed.getLastFileId() != 0 && findLastFile(feed) == null)) {
+        boolean hasLastFile = feed.getLastFileId() != 0;
+        if (feed.getOpenFileIdsCount() > 0
+                || (!feed.getIsSeries() && !feed.getHasOwnName() && hasLastFile && findLastFile(feed) == null)) {
             return null;
         }
         if (feed.getHasEndedAbnormally()) {
             return ENDED_ABNORMALLY;
         }
-        return getAgeMillis(feed) <= MAX_SILENCE_MILLIS
-                ? null
-                : feed.getLastFileId() == 0 ? NEVER_STARTED : NO_SUCCESSOR;
+        if (FeedTable.hasStopped(feed) && getAgeMillis(feed) > MAX_SILENCE_MILLIS) {
+            return feed.getIsSeries() ? (hasLastFile ? NO_SUCCESSOR : NEVER_STARTED) : SOURCE_ENDED;
+        }
+        // The status page of release 0.3.0 fails on a state that it does not know.
+        return hasLastFile
+                        && getAgeMillis(feed) <= FeedTable.ENDED_FEED_LIFETIME_MILLIS
+                        && state.getLogFormatVersion() >= LogFormat.VERSION_8
+                ? ENDED
+                : null;
     }
 
     private @Nullable RecordingStatus describeFile(long fileId) {

@@ -115,7 +115,8 @@ class FeedEditorTest {
     }
 
     @Test
-    void uploadsStopOnlyAsSeriesOrWhenInterrupted() throws IOException {
+    void version7StopsUploadsOnlyAsSeriesOrWhenInterrupted() throws IOException {
+        driver = new StateDriver(LogFormat.VERSION_7);
         closeJoinedFile("/gate/1");
         assertThat(FeedTable.hasStopped(getFeed())).isFalse();
 
@@ -189,8 +190,16 @@ class FeedEditorTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"/lot/camera-*.ts, /lot/camera-%d.ts, 3", "/lot/*.ts, /lot/2027-01-08/%d.ts, 3", "/*.ts, /%d.ts, 70"})
-    void numberedCamerasDoNotHideEachOther(String name, String pathFormat, int cameraCount) throws IOException {
+    @CsvSource({
+        "7, /lot/camera-*.ts, /lot/camera-%d.ts, 3",
+        "7, /lot/*.ts, /lot/2027-01-08/%d.ts, 3",
+        "7, /*.ts, /%d.ts, 70",
+        "8, /lot/camera-*.ts, /lot/camera-%d.ts, 3",
+        "8, /*.ts, /%d.ts, 70"
+    })
+    void numberedCamerasDoNotHideEachOther(int version, String name, String pathFormat, int cameraCount)
+            throws IOException {
+        driver = new StateDriver(version);
         var leases = new ArrayList<FileLease>();
         for (int number = 1; number <= cameraCount; number++) {
             leases.add(joinFile(name, pathFormat.formatted(number)));
@@ -200,6 +209,7 @@ class FeedEditorTest {
             finishRecovery(pathFormat.formatted(number), 100);
         }
         driver.reloadState();
+        driver.setClock(() -> Duration.ofMinutes(1).toMillis());
         for (FileLease lease : leases.subList(1, cameraCount - 1)) {
             driver.closeFile(lease, 0);
         }
@@ -210,7 +220,8 @@ class FeedEditorTest {
     }
 
     @Test
-    void overlappingPartsFormOneSeries() throws IOException {
+    void version7FormsOneSeriesOfOverlappingParts() throws IOException {
+        driver = new StateDriver(LogFormat.VERSION_7);
         FileLease first = joinFile("/part-*.ts", "/part-1.ts");
         joinFile("/part-*.ts", "/part-2.ts");
         driver.closeFile(first, 0);
@@ -284,7 +295,9 @@ class FeedEditorTest {
         var random = new Random(1);
         for (int step = 0; step < 200_000; step++) {
             if (step % 200 == 0) {
-                driver = new StateDriver();
+                driver = new StateDriver(random.nextBoolean() ? LogFormat.VERSION_7 : LogFormat.VERSION_8);
+            } else if (step % 200 == 100) {
+                driver.setFormatVersion(LogFormat.VERSION_8);
             }
             applyRandomEdit(random);
             assertFeedsAreConsistent();

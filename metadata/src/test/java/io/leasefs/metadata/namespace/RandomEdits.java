@@ -91,7 +91,12 @@ public final class RandomEdits {
     private EditRequest.Builder generateFeedRequest(FileInode file) {
         FeedEdit.Builder edit = FeedEdit.newBuilder().setName(generatePath());
         long recorderId = random.nextInt(3);
-        switch (random.nextInt(6)) {
+        switch (random.nextInt(7)) {
+            case 6 ->
+                edit.getReportBuilder()
+                        .setFileId(perturbValue(file.id()))
+                        .getRaiseAlertBuilder()
+                        .setKindValue(random.nextInt(4));
             case 0 -> edit.setJoinFileId(perturbValue(file.id()));
             case 1 -> edit.setInterruptedFileId(perturbValue(file.id()));
             case 2 -> edit.setDismiss(true);

@@ -19,11 +19,13 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /** Applies edits to a state, one per log entry, on behalf of one session. */
 public final class StateDriver {
     private int formatVersion;
     private MetadataState state = MetadataState.createEmpty();
+    private LongSupplier clock = () -> state.getAppliedIndex() + 1;
     private long sessionId;
     private long nextRequestId = 1;
 
@@ -31,12 +33,17 @@ public final class StateDriver {
         this(LogFormat.CURRENT_VERSION);
     }
 
-    StateDriver(int formatVersion) throws IOException {
+    public StateDriver(int formatVersion) throws IOException {
         this.formatVersion = formatVersion;
         openSession();
     }
 
-    void setFormatVersion(int formatVersion) {
+    /** Replaces the default time of an entry, which is its index. */
+    public void setClock(LongSupplier clock) {
+        this.clock = clock;
+    }
+
+    public void setFormatVersion(int formatVersion) {
         this.formatVersion = formatVersion;
     }
 
@@ -62,7 +69,7 @@ public final class StateDriver {
         long index = state.getAppliedIndex() + 1;
         return LogEntry.newBuilder()
                 .setFormatVersion(formatVersion)
-                .setTimeMillis(index)
+                .setTimeMillis(clock.getAsLong())
                 .setExpiryClockMillis(100 * index)
                 .addEdits(edit);
     }

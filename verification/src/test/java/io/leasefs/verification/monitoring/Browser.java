@@ -48,7 +48,9 @@ public final class Browser implements AutoCloseable {
     }
 
     /** Opens the status page of {@code node}, with the token as the password of Basic authentication. */
-    void openPage(MonitoredCluster cluster, LocalNode node) {
+    void openPage(MonitoredCluster cluster, LocalNode node) throws Exception {
+        // A node serves clients before it opens its monitoring port.
+        cluster.waitForStatusCode(node, "/health/live", 200);
         setWindowWidth(1280);
         driver.get(cluster.nodes.getMonitoringUrl(node).replace("://", "://user:" + cluster.token + "@") + "/");
     }

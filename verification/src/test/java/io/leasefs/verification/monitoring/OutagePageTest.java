@@ -108,7 +108,7 @@ final class OutagePageTest {
     }
 
     @Test
-    void gatewayThatStoppedWhileAMemberWasDownIsNotListed() throws Exception {
+    void gatewayThatStoppedWhileAMemberWasDownIsNotDown() throws Exception {
         nodes.start();
         LocalNode gateway = nodes.getGateways().getFirst();
         LocalNode absentServer = nodes.getMetadataServers().getFirst();
@@ -126,7 +126,9 @@ final class OutagePageTest {
 
         commands.runCommand("admin", "wait-until-safe", "--metadata").assertSuccess();
         CommandResult status = commands.runCommand("admin", "status").assertSuccess();
-        assertThat(status.getText()).doesNotContain("metadata_server_unreachable", gateway.getAddress());
+        assertThat(status.getText())
+                .contains("no_gateway")
+                .doesNotContain("metadata_server_unreachable", "gateway_down");
 
         Conditions.waitUntil(
                 "the server that missed the stop considers the gateway down",
@@ -144,26 +146,16 @@ final class OutagePageTest {
         nodes.startNodes(nodes.getMetadataServers());
         LocalNode gateway = nodes.getGateways().getFirst();
 
-        // A gateway abandons its last heartbeat after 5 s, so a slower stop that a member has missed is repeated.
-        Conditions.waitUntil("an attempt is conclusive", () -> {
-            Files.deleteIfExists(gateway.getLogFile());
-            nodes.startNode(gateway);
-            long startNanos = System.nanoTime();
-            gateway.stop();
-            boolean isTimely =
-                    System.nanoTime() - startNanos < Duration.ofSeconds(5).toNanos();
+        nodes.startNode(gateway);
+        gateway.stop();
 
-            assertThat(gateway.getLogFile()).content().contains("Stopping");
+        String log = Files.readString(gateway.getLogFile());
+        assertThat(log).contains("Stopping");
+        // On a stalled machine the gateway gives up after 5 s, and must then say so.
+        if (!log.contains("has not confirmed this node's stop")) {
             for (LocalNode server : nodes.getMetadataServers()) {
-                if (!isTimely && !hasStoredGateway(server, "stopped")) {
-                    return false;
-                }
+                waitForStoredGateway(server, "stopped");
             }
-            return true;
-        });
-
-        for (LocalNode server : nodes.getMetadataServers()) {
-            waitForStoredGateway(server, "stopped");
         }
     }
 
