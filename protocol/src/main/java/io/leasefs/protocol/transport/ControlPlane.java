@@ -1,9 +1,11 @@
 package io.leasefs.protocol.transport;
 
 import com.google.protobuf.Message;
+import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.InsecureServerCredentials;
 import io.grpc.ManagedChannel;
+import io.grpc.NameResolverRegistry;
 import io.grpc.Server;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerServiceDefinition;
@@ -21,7 +23,6 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -195,19 +196,19 @@ final class ControlPlane implements AutoCloseable {
 
     private NettyChannelBuilder createChannelBuilder(String address, EventLoopGroup group) {
         InetSocketAddress socketAddress = Sockets.parseAddress(address);
-        InetAddress knownAddress =
-                socketAddress.isUnresolved() ? resolver.findKnownAddress(socketAddress.getHostString()) : null;
-        if (knownAddress != null) {
-            socketAddress = new InetSocketAddress(knownAddress, socketAddress.getPort());
-        }
         SslContext tlsContext = security.getClientContext();
         var credentials = tlsContext == null
                 ? InsecureChannelCredentials.create()
                 : NettySslContextChannelCredentials.create(tlsContext);
-        // gRPC resolves a new host name on a thread of its own.
-        NettyChannelBuilder builder = socketAddress.isUnresolved()
-                ? NettyChannelBuilder.forAddress(socketAddress.getHostString(), socketAddress.getPort(), credentials)
-                : NettyChannelBuilder.forAddress(socketAddress, credentials);
+        NettyChannelBuilder builder;
+        if (socketAddress.isUnresolved()) {
+            var registry = new NameResolverRegistry();
+            registry.register(new HostNameResolverProvider(resolver, socketAddress));
+            builder = (NettyChannelBuilder)
+                    Grpc.newChannelBuilder(HostNameResolverProvider.TARGET, credentials, registry);
+        } else {
+            builder = NettyChannelBuilder.forAddress(socketAddress, credentials);
+        }
         Sockets.setOptions(builder::withOption);
         GrpcInternals.disableCensus(builder);
         return builder.channelFactory(security::createClientChannel)

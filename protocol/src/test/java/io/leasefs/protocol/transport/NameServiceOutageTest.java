@@ -68,6 +68,29 @@ class NameServiceOutageTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"DATA, false", "DATA, true", "CONTROL, false", "CONTROL, true"})
+    void connectsOverTlsToHostWithUnderscore(Plane plane, boolean wasResolved) throws Exception {
+        try (var fixture = new LoopbackFixture(plane, true);
+                var network = new SocketNetwork(
+                        LoopbackFixture.CLUSTER_ID,
+                        fixture.clientSecurity,
+                        Sockets.HANDSHAKE_TIMEOUT_MILLIS,
+                        host -> InetAddress.getByAddress(host, LOOPBACK.toByteArray()))) {
+            String address = fixture.address.replace("127.0.0.1", "storage_1.invalid");
+            if (wasResolved) {
+                network.waitForLookup(address);
+            }
+
+            var client = fixture.connectClient(network, fixture.protocol, address);
+            fixture.clientLoop.execute(() -> client.connection.send(BytesValue.of(LOOPBACK)));
+
+            assertThat(takeElement(takeElement(fixture.acceptedEndpoints).messages)
+                            .message())
+                    .isEqualTo(BytesValue.of(LOOPBACK));
+        }
+    }
+
     @Test
     void replacesFallbackWithAnswerOfNameService() throws Exception {
         try (var resolver = new HostResolver(this::resolveHost)) {
