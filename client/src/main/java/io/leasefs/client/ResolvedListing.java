@@ -12,14 +12,17 @@ import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.InodeStatus;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lists for Hadoop and S3, which cannot mark a length as a lower bound. The lengths of the open files are resolved between
@@ -55,15 +58,27 @@ public final class ResolvedListing {
 
     private final AsyncClient client;
     private final LongFunction<CompletableFuture<InodeStatus>> statusSource;
+    private final boolean acceptsProvenLengths;
 
     /** @param acceptsProvenLengths whether a file whose end is unknown after a second is listed with its proven length */
     public ResolvedListing(LeaseFsClient client, boolean acceptsProvenLengths) {
-        this(client, fileId -> startQuery(client.getAsyncClient().pickReaderGroup(), fileId, acceptsProvenLengths));
+        this(
+                client,
+                fileId -> startQuery(client.getAsyncClient().pickReaderGroup(), fileId, acceptsProvenLengths),
+                acceptsProvenLengths);
     }
 
     /** @param statusSource returns the status of an open file by its id, with the length to list */
     @VisibleForTesting
     public ResolvedListing(LeaseFsClient client, LongFunction<CompletableFuture<InodeStatus>> statusSource) {
+        this(client, statusSource, false);
+    }
+
+    private ResolvedListing(
+            LeaseFsClient client,
+            LongFunction<CompletableFuture<InodeStatus>> statusSource,
+            boolean acceptsProvenLengths) {
+        this.acceptsProvenLengths = acceptsProvenLengths;
         this.statusSource = statusSource;
         this.client = client.getAsyncClient();
     }
@@ -93,6 +108,11 @@ public final class ResolvedListing {
                         return setLengths(page, selectedLengths);
                     }
                     stablePage = setLengths(page, selectedLengths);
+                } else if (!isStable) {
+                    ListingPage result = replaceDeletedFiles(page, selectedLengths, lengths.deletedIds());
+                    if (result != null) {
+                        return result;
+                    }
                 }
             }
             if (stablePage != null && (roundCount >= MIN_ROUND_COUNT || elapsedNanos >= timeout.toNanos())) {
@@ -128,11 +148,40 @@ public final class ResolvedListing {
             Long earlierLength = earlierLengths.get(file.inodeId());
             if (earlierLength != null) {
                 lengths.put(file.inodeId(), Math.max(earlierLength, file.length()));
-            } else if (laterLengths.deletedIds().contains(file.inodeId())) {
-                lengths.put(file.inodeId(), file.length());
             }
         }
         return lengths;
+    }
+
+    /**
+     * The logged length of a deleted file can be below its flushed one, so its entry becomes the file that has its path now,
+     * if any. Returns null if another open file lacks a length, or if no entry remains from which the next page could start.
+     */
+    private @Nullable ListingPage replaceDeletedFiles(
+            ListingPage page, Map<Long, Long> lengthsById, Set<Long> deletedIds) throws IOException {
+        var entries = new ArrayList<FileStatus>();
+        for (FileStatus entry : setLengths(page, lengthsById).entries()) {
+            if (!entry.isOpen() || lengthsById.containsKey(entry.inodeId())) {
+                entries.add(entry);
+            } else if (deletedIds.contains(entry.inodeId())) {
+                findCurrentFile(entry.path()).ifPresent(entries::add);
+            } else {
+                return null;
+            }
+        }
+        return entries.isEmpty() && (page.hasMore() || !page.isDirectory())
+                ? null
+                : new ListingPage(entries, page.hasMore(), page.isDirectory());
+    }
+
+    private Optional<FileStatus> findCurrentFile(String path) throws IOException {
+        try {
+            return Optional.of(
+                            waitForResult(acceptsProvenLengths ? client.getPrefixStatus(path) : client.getStatus(path)))
+                    .filter(status -> !status.isDirectory());
+        } catch (NotFoundException error) {
+            return Optional.empty();
+        }
     }
 
     private Lengths resolveLengths(ListingPage page) throws IOException {

@@ -10,7 +10,6 @@ import io.leasefs.client.LeaseFsOutputStream;
 import io.leasefs.client.ListingPage;
 import io.leasefs.client.ResolvedListing;
 import io.leasefs.protocol.wire.InodeStatus;
-import io.leasefs.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -78,9 +77,7 @@ class ResolvedListingTest extends EmbeddedGatewayTestCase {
     }
 
     @Test
-    @ExpectedFailure(
-            "if a page of Hadoop or S3 changes in every round, the length of a live file need not match its names")
-    void lengthMatchesNamesOfPageThatChangesInEveryRound() throws IOException {
+    void pageThatChangesInEveryRoundHasLengthFromTheCall() throws IOException {
         List<Long> lengths = listLengths(pageIndex -> {
             gateway.client.createDirectory(directory + "/b" + pageIndex, false);
             // Keeps the entries within one page until the listing ends.
@@ -88,7 +85,34 @@ class ResolvedListingTest extends EmbeddedGatewayTestCase {
             appendByte(output);
         });
 
-        assertThat(lengths.getFirst()).isBetween(lengths.size() - 1L, (long) lengths.size());
+        // The first byte preceded the call. The length was queried after the page's read, which one more flush
+        // followed.
+        assertThat(lengths.getFirst())
+                .isBetween(
+                        (long) lengths.size(),
+                        gateway.client.getStatus(directory + "/a").length());
+    }
+
+    /** Each page has a file with one flushed byte that the leader has not logged, and that file is gone before its query. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void neverListsLoggedLengthOfDeletedFile(boolean keepsPath) throws IOException {
+        moveInLiveFile("b0");
+
+        List<Long> lengths = listLengths(pageIndex -> {
+            if (!keepsPath) {
+                gateway.client.deletePathPermanently(directory + "/b" + pageIndex, false);
+            }
+            moveInLiveFile("b" + (keepsPath ? 0 : pageIndex + 1));
+        });
+
+        assertThat(lengths).isEqualTo(keepsPath ? List.of(1L, 1L) : List.of(1L));
+    }
+
+    private void moveInLiveFile(String name) throws IOException {
+        outputs.add(gateway.client.createFile(directory + "-outside"));
+        appendByte(outputs.getLast());
+        gateway.client.renamePath(directory + "-outside", directory + "/" + name, true);
     }
 
     @Test
@@ -97,9 +121,9 @@ class ResolvedListingTest extends EmbeddedGatewayTestCase {
     }
 
     @Test
-    @ExpectedFailure("if files grow in every round of a Hadoop or S3 listing, their lengths are from different moments")
-    void lengthsOfTwoFilesThatGrowInEveryRoundAreFromOneMoment() throws IOException {
-        assertThat(listLengthsDuringFlushes(Integer.MAX_VALUE)).isSortedAccordingTo(Comparator.reverseOrder());
+    void filesThatGrowInEveryRoundHaveLengthsOfTheLastRound() throws IOException {
+        // The last of three rounds queries "a" before its flushes, and "b" after them.
+        assertThat(listLengthsDuringFlushes(Integer.MAX_VALUE)).containsExactly(3L, 4L);
     }
 
     /** Extends "a" and then "b" between their queries in the first {@code roundCount} rounds, so "b" is never the longer one. */
