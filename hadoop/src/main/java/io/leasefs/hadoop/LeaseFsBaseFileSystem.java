@@ -29,6 +29,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.zip.CRC32C;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.BlockLocation;
@@ -56,6 +57,7 @@ import org.apache.hadoop.util.Progressable;
 import org.apache.hadoop.util.functional.FunctionRaisingIOE;
 import org.apache.hadoop.util.functional.RemoteIterators;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * The Hadoop file system for {@code leasefs://NAME/path}. NAME is only a label: the cluster is the one in the client
@@ -87,6 +89,8 @@ public class LeaseFsBaseFileSystem extends FileSystem {
     }
 
     private final Set<HadoopOutputStream> openOutputs = ConcurrentHashMap.newKeySet();
+
+    private final AtomicBoolean hasWarnedOfPermissions = new AtomicBoolean();
 
     private URI uri;
     private StatusConverter converter;
@@ -274,6 +278,28 @@ public class LeaseFsBaseFileSystem extends FileSystem {
                 throw error;
             }
         });
+    }
+
+    @Override
+    public void setPermission(Path path, FsPermission permission) {
+        warnOfPermissions("setPermission", path);
+    }
+
+    @Override
+    public void setOwner(Path path, @Nullable String userName, @Nullable String groupName) {
+        warnOfPermissions("setOwner", path);
+    }
+
+    /** These calls cannot fail, because MapReduce and Spark make them for every job. */
+    private void warnOfPermissions(String methodName, Path path) {
+        if (!hasWarnedOfPermissions.getAndSet(true)) {
+            LoggerFactory.getLogger(LeaseFsBaseFileSystem.class)
+                    .warn(
+                            "{} on {} has no effect: LeaseFS stores no owners or modes, and only the prefixes of tokens restrict access."
+                                    + " Further calls of setPermission and setOwner are not logged",
+                            methodName,
+                            path);
+        }
     }
 
     @Override
