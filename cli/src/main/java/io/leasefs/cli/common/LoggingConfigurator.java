@@ -66,6 +66,8 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
         }));
         // Without a leader, JRaft's NodeImpl repeats the warning for each failed pre-vote at every election timeout.
         appender.addFilter(new RepeatedWarningFilter("com.alipay.sofa.jraft.core.NodeImpl"));
+        // A peer of an unsupported release causes a warning at each request.
+        appender.addFilter(new RepeatedWarningFilter("io.leasefs.metadata.raft.transport.PeerChannel"));
         appender.start();
         return appender;
     }

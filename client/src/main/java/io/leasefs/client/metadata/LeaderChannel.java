@@ -2,7 +2,6 @@ package io.leasefs.client.metadata;
 
 import com.google.common.primitives.Longs;
 import io.leasefs.client.runtime.Failures;
-import io.leasefs.protocol.ExtendedRequests;
 import io.leasefs.protocol.Memberships;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.config.Units;
@@ -64,7 +63,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
     private long lastCallId;
     private long leaderFoundNanos;
 
-    /** The term in which {@code leader} last answered a ping, or 0 if its release does not name the term. */
+    /** The term in which {@code leader} last answered a ping. */
     private long leaderTerm;
 
     /** Both times are readings of the loop's clock, because {@code clock} does not advance while there are no calls. */
@@ -205,7 +204,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
             if (response.hasSession()) {
                 renewalIntervalNanos = Session.getRenewalIntervalNanos(response.getSession());
             }
-            if (!call.result.complete(ExtendedRequests.explainRefusal(response)) && call.lateResultHandler != null) {
+            if (!call.result.complete(response) && call.lateResultHandler != null) {
                 call.lateResultHandler.accept(response);
             }
         }
@@ -294,8 +293,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
         }
         call.sendNanos = clock.getNanos();
         callsInFlight.put(call.callId, call);
-        peer.send(
-                ExtendedRequests.wrapRequest(call.request.setCallId(call.callId).build()));
+        peer.send(call.request.setCallId(call.callId).build());
     }
 
     /** NO_SPACE refuses one attempt of an edit, and an earlier attempt may have committed. */

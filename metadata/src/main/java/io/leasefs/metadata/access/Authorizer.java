@@ -4,7 +4,6 @@ import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.Inode;
-import io.leasefs.metadata.namespace.LogFormat;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.namespace.Namespace;
 import io.leasefs.metadata.namespace.TokenTable;
@@ -62,10 +61,6 @@ final class Authorizer {
             throws LeaseFsException {
         for (Access access : AccessPolicy.listRequiredAccess(request)) {
             checkAccess(state, token, access);
-        }
-        // Entries of log format 3 are applied without this check.
-        if (state.getLogFormatVersion() < LogFormat.VERSION_4 && !token.record().getCanAdminister()) {
-            state.getRetentionGuard().checkEdit(request.getEdit());
         }
     }
 

@@ -25,6 +25,10 @@ public record MetadataNodeConfig(
     public static final long DEFAULT_IMAGE_THRESHOLD_BYTES = 128 << 20;
 
     public MetadataNodeConfig {
+        checkArgument(
+                isDeploymentSize(memberAddresses.size()),
+                "a metadata group has 1, 3 or 5 members, got %s",
+                memberAddresses);
         memberAddresses = validateMembers(memberAddresses);
         checkArgument(!clusterId.isBlank(), "cluster id must not be blank");
         checkArgument(
@@ -49,17 +53,26 @@ public record MetadataNodeConfig(
 
     /** Returns what an operator must know about a group of {@code memberCount} metadata servers, if anything. */
     public static Optional<String> findGroupSizeNote(int memberCount) {
-        return memberCount == 3
-                ? Optional.of(
-                        "With three metadata servers, one down and another restarting leaves no leader until the third returns or an operator overrides the vote gate. Run five in production.")
-                : Optional.empty();
+        return Optional.ofNullable(
+                switch (memberCount) {
+                    case 2 ->
+                        "With two metadata servers, there is no leader while either is down. Add a third with `leasefs admin set-members`.";
+                    case 3 ->
+                        "With three metadata servers, one down and another restarting leaves no leader until the third returns or an operator overrides the vote gate. Run five in production.";
+                    default -> null;
+                });
+    }
+
+    /** Returns whether {@code metadata.addresses} may have this size. A group has an even size only while a member is down. */
+    public static boolean isDeploymentSize(int memberCount) {
+        return Set.of(1, 3, 5).contains(memberCount);
     }
 
     /** Returns a copy of {@code memberAddresses}, or throws {@link IllegalArgumentException}. */
     public static List<String> validateMembers(List<String> memberAddresses) {
         checkArgument(
-                Set.of(1, 3, 5).contains(memberAddresses.size()),
-                "a metadata group has 1, 3 or 5 members, got %s",
+                !memberAddresses.isEmpty() && memberAddresses.size() <= 5,
+                "a metadata group has 1 to 5 members, got %s",
                 memberAddresses);
         checkArgument(
                 Set.copyOf(memberAddresses).size() == memberAddresses.size(),

@@ -2,7 +2,6 @@ package io.leasefs.metadata.lease;
 
 import io.leasefs.metadata.log.EditBatcher;
 import io.leasefs.metadata.namespace.FileInode;
-import io.leasefs.metadata.namespace.LogFormat;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.protocol.FilePath;
@@ -27,7 +26,7 @@ public final class EpochSteps {
     private final EditBatcher editBatcher;
     private final int termNonce;
 
-    /** The generation to which the next two fields apply, or -1 before the first grant in log version 7. */
+    /** The generation to which the next two fields apply, or -1 before the first grant. */
     private int generation = -1;
 
     /** The files from this id on were created with {@link #termNonce}. */
@@ -47,7 +46,6 @@ public final class EpochSteps {
         Edit.Builder edit = Edit.newBuilder().setClientEdit(request);
         // A recorded response may hold the grant of an earlier term.
         if (!(request.hasCreate() || request.hasAppendPath() || request.hasResumeUpload())
-                || state.getLogFormatVersion() < LogFormat.VERSION_7
                 || state.getSessions().hasResponse(request)) {
             editBatcher.proposeEdit(edit.build(), callback);
             return;

@@ -25,6 +25,9 @@ public final class LogFormat {
     public static final int VERSION_8 = 8;
     public static final int CURRENT_VERSION = VERSION_8;
 
+    /** A rolling upgrade starts from release 0.3.0. Earlier versions are only replayed. */
+    public static final int OLDEST_WRITTEN_VERSION = VERSION_7;
+
     /** Every version that a release has written. */
     public static final ImmutableList<Integer> READABLE_VERSIONS =
             ImmutableList.of(VERSION_3, VERSION_4, VERSION_7, VERSION_8);

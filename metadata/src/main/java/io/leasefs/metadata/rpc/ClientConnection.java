@@ -2,7 +2,6 @@ package io.leasefs.metadata.rpc;
 
 import io.leasefs.metadata.log.EditLog;
 import io.leasefs.metadata.log.Responses;
-import io.leasefs.protocol.ExtendedRequests;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.Connection;
@@ -62,7 +61,7 @@ public final class ClientConnection implements ConnectionListener<MetadataReques
 
     @Override
     public void onMessage(MetadataRequest message, ByteBuf payload) {
-        MetadataRequest request = ExtendedRequests.unwrapRequest(message);
+        MetadataRequest request = unwrapRequest(message);
         long callId = request.getCallId();
         pendingCallCount++;
         Failure sizeFailure = Protocols.findSizeFailure(request);
@@ -84,6 +83,16 @@ public final class ClientConnection implements ConnectionListener<MetadataReques
             });
         }
         updateReadState();
+    }
+
+    /** A client of release 0.3.0 nests some requests in {@code extended_request}. */
+    private static MetadataRequest unwrapRequest(MetadataRequest message) {
+        return message.hasExtendedRequest()
+                ? message.getExtendedRequest().toBuilder()
+                        .setCallId(message.getCallId())
+                        .setToken(message.getToken())
+                        .build()
+                : message;
     }
 
     @Override

@@ -8,7 +8,6 @@ import io.leasefs.metadata.lifecycle.LifecycleManager;
 import io.leasefs.metadata.log.EditBatcher;
 import io.leasefs.metadata.log.ReadBatcher;
 import io.leasefs.metadata.log.Responses;
-import io.leasefs.metadata.namespace.LogFormat;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.storage.StorageLeader;
 import io.leasefs.metadata.storage.StorageManager;
@@ -138,10 +137,7 @@ final class RequestHandler {
         editBatcher.proposeEdit(
                 Edit.newBuilder()
                         .setOpenSession(Empty.getDefaultInstance())
-                        .setLeaseTimeoutMillis(
-                                state.getLogFormatVersion() >= LogFormat.VERSION_7
-                                        ? settings.leaseTimeout().toMillis()
-                                        : 0)
+                        .setLeaseTimeoutMillis(settings.leaseTimeout().toMillis())
                         .setOwnerTokenHash(state.getTokens().getSessionOwnerHash(token))
                         .build(),
                 response -> callback.accept(addSessionSettings(response)));

@@ -154,7 +154,7 @@ class LiveOperationsTest {
         setMetadataAddresses(nodes.getClientConfigFile(), metadataServers.subList(1, 3));
         String members = joinAddresses(metadataServers.subList(1, 4));
 
-        runAdmin("set-members", joinAddresses(metadataServers.subList(1, 3))).assertFailure("1, 3 or 5 members");
+        runAdmin("set-members", members + "," + members).assertFailure("1 to 5 members");
         runAdmin("set-members", "no-port").assertFailure("no-port");
         runAdmin("set-members", members, "--timeout", "1s")
                 .assertFailure(metadataServers.get(3).getAddress() + " does not answer");

@@ -9,7 +9,6 @@ import io.leasefs.metadata.log.LogStateMachine.FrozenImage;
 import io.leasefs.metadata.raft.storage.MetadataDirectory;
 import io.leasefs.metadata.raft.storage.StoredState;
 import io.leasefs.metadata.raft.transport.PeerChannel;
-import io.leasefs.metadata.raft.transport.PeerIdentities;
 import io.leasefs.metadata.raft.transport.PeerResponse;
 import io.leasefs.metadata.raft.transport.RestartTracker;
 import io.leasefs.metadata.wire.ProbeRequest;
@@ -53,7 +52,7 @@ public final class GroupRestore {
     }
 
     private static boolean hasLog(String address, Function<String, ManagedChannel> channelFactory) throws IOException {
-        var peer = new PeerChannel(address, channelFactory, new RestartTracker(), new PeerIdentities());
+        var peer = new PeerChannel(address, channelFactory, new RestartTracker());
         try {
             PeerResponse response = peer.sendRequest(ProbeRequest.getDefaultInstance(), PROBE_TIMEOUT_MILLIS)
                     .join();

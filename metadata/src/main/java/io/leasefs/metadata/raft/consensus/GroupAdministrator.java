@@ -10,6 +10,7 @@ import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.common.base.Throwables;
+import io.leasefs.metadata.log.UnsupportedFormatException;
 import io.leasefs.metadata.namespace.LogFormat;
 import io.leasefs.metadata.raft.RaftSettings;
 import io.leasefs.metadata.raft.transport.WrongMemberException;
@@ -133,6 +134,9 @@ final class GroupAdministrator {
         }
         List<PeerId> peers = addresses.stream().map(PeerId::parsePeer).toList();
         Configuration current = node.getCurrentConf();
+        if (addresses.size() == 1 && !current.listPeers().equals(peers)) {
+            checkSoleMember(addresses.getFirst());
+        }
         fillPeers(peers.stream().filter(peer -> !current.contains(peer)).toList());
         // JRaft cannot promote a learner: it would keep a replicator whose acknowledgements do not count.
         List<PeerId> learners = node.getCurrentConf().listLearners();
@@ -140,6 +144,17 @@ final class GroupAdministrator {
             commitChange(done -> node.removeLearners(learners, done));
         }
         commitChange(done -> node.changePeers(new Configuration(peers), done));
+    }
+
+    /** A sole member does not start while its configuration names others, because its directory could be an old copy. */
+    private void checkSoleMember(String member) throws LeaseFsException {
+        if (!(member.equals(address) ? ownState.get() : probeVerifiedPeer(member)).getIsConfiguredAlone()) {
+            throw LeaseFsException.create(
+                    INVALID_ARGUMENT,
+                    "metadata server %s could not restart as the only member. Restart it with metadata.addresses=%s first",
+                    member,
+                    member);
+        }
     }
 
     /** Uses learners, because JRaft's own catch-up discards a download when one heartbeat takes an election timeout. */
@@ -187,6 +202,9 @@ final class GroupAdministrator {
         try {
             response = transport.probePeer(peer).join();
         } catch (CompletionException error) {
+            if (error.getCause() instanceof UnsupportedFormatException cause) {
+                throw LeaseFsException.create(INVALID_ARGUMENT, "%s", cause.getMessage());
+            }
             if (error.getCause() instanceof WrongMemberException cause) {
                 throw LeaseFsException.create(
                         INVALID_ARGUMENT, "%s. Name each server as in its `address` setting", cause.getMessage());

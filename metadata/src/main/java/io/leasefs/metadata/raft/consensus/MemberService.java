@@ -105,7 +105,8 @@ final class MemberService implements AutoCloseable {
         var reply = new RpcRequestClosure(new ReplyContext(observer, target.getRestartTracker(), address));
         try {
             Message request = MemberMessages.decodeMessage(message);
-            if (MemberMessages.isAddressedTo(message, request, address)) {
+            MemberMessages.checkRelease(message, "the sender");
+            if (message.getMemberAddress().equals(address)) {
                 selectExecutor(request).execute(() -> serveRequest(target, request, reply));
             } else {
                 reply.sendResponse(createRefusal("the request is not meant for metadata server " + address));

@@ -10,7 +10,6 @@ import io.leasefs.metadata.raft.MemberContext;
 import io.leasefs.metadata.raft.jraft.ElectionBackoff;
 import io.leasefs.metadata.raft.transport.MemberMessages;
 import io.leasefs.metadata.raft.transport.PeerChannel;
-import io.leasefs.metadata.raft.transport.PeerIdentities;
 import io.leasefs.metadata.raft.transport.RestartTracker;
 import io.leasefs.metadata.wire.ProbeRequest;
 import io.leasefs.metadata.wire.ProbeResponse;
@@ -49,8 +48,7 @@ final class PeerTransport implements AutoCloseable {
         this.quorumFilter = quorumFilter;
         this.arbiter = arbiter;
         this.gate = gate;
-        var identities = new PeerIdentities();
-        channelFactory = address -> new PeerChannel(address, context.channelFactory(), restartTracker, identities);
+        channelFactory = address -> new PeerChannel(address, context.channelFactory(), restartTracker);
     }
 
     /** Withholds this member's pre-votes while {@code condition} holds. */

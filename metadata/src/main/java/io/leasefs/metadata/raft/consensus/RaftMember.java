@@ -250,6 +250,7 @@ final class RaftMember implements AutoCloseable {
         return response.setHasLostEntries(state.hasLostEntries())
                 .setGenerationAfterLoss(state.getGenerationAfterLoss())
                 .setGeneration(bridge.getGeneration())
+                .setIsConfiguredAlone(context.getPeerAddresses().isEmpty())
                 .setHasDiskSpace(admissionControl.hasDiskSpace())
                 .setAppliedIndex(bridge.getAppliedIndex())
                 .setMembership(gate.getLatestMembership(readLoggedMembership()))
@@ -306,13 +307,21 @@ final class RaftMember implements AutoCloseable {
                     "Metadata server %s is not one of the members %s.".formatted(context.address(), members),
                     "Add it with `leasefs admin set-members`, or stop it."));
         } else if (!Set.copyOf(members).equals(Set.copyOf(context.memberAddresses()))) {
-            status.addAlerts(
-                    Alerts.createAlert(
-                            "members_differ",
-                            "Metadata server %s started with the metadata.addresses %s, and the members are %s."
-                                    .formatted(context.address(), context.memberAddresses(), members),
-                            "Run `leasefs admin set-members`, or correct metadata.addresses in the files of all nodes and clients and restart this server."));
+            status.addAlerts(Alerts.createAlert(
+                    "members_differ",
+                    "Metadata server %s started with the metadata.addresses %s, and the members are %s."
+                            .formatted(context.address(), context.memberAddresses(), members),
+                    describeMembershipRemedy(members)));
         }
+    }
+
+    private String describeMembershipRemedy(List<String> members) {
+        String action = context.memberAddresses().containsAll(members)
+                ? "Once the missing servers run, add them with `leasefs admin set-members %s`"
+                        .formatted(String.join(" ", context.memberAddresses()))
+                : "Run `leasefs admin set-members`";
+        return action
+                + ", or correct metadata.addresses in the files of all nodes and clients and restart this server.";
     }
 
     /** Returns the last membership in the log or the image, and the configured one if both are empty. */

@@ -112,13 +112,9 @@ final class ServiceMonitor {
             } else {
                 follower.isolationDetector = new IsolationDetector();
             }
-            // Release 0.1.0 reports neither a format version nor its applied index.
-            boolean isOldRelease = response.getTerm() > 0 && transport.getLogFormatVersion(address) == 0;
-            if (!isOldRelease) {
-                follower.lagDetector
-                        .checkLag(address, appliedIndex, response.getAppliedIndex())
-                        .ifPresent(newAlerts::add);
-            }
+            follower.lagDetector
+                    .checkLag(address, appliedIndex, response.getAppliedIndex())
+                    .ifPresent(newAlerts::add);
         }
         alerts = List.copyOf(newAlerts);
     }

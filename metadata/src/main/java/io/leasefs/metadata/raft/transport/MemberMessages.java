@@ -16,11 +16,12 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowResponse;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
-import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.MethodDescriptor;
 import io.grpc.protobuf.ProtoUtils;
+import io.leasefs.metadata.log.UnsupportedFormatException;
+import io.leasefs.metadata.namespace.LogFormat;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.wire.MemberMessage;
 import io.leasefs.metadata.wire.ProbeRequest;
@@ -83,15 +84,13 @@ public final class MemberMessages {
         return prototype.getParserForType().parseFrom(message.getBody());
     }
 
-    /** Returns whether {@code request}, the body of {@code message}, names no other receiver than {@code address}. */
-    public static boolean isAddressedTo(MemberMessage message, Message request, String address) {
-        String receiver = message.getMemberAddress();
-        if (receiver.isEmpty()) {
-            // A release before 0.3.0 names the receiver only in JRaft's requests.
-            FieldDescriptor field = request.getDescriptorForType().findFieldByName("peer_id");
-            receiver = field == null ? "" : (String) request.getField(field);
+    /** Throws if {@code message} is from a release before 0.3.0, which cannot apply the entries that this one writes. */
+    public static void checkRelease(MemberMessage message, String senderName) throws UnsupportedFormatException {
+        if (message.getLogFormatVersion() < LogFormat.OLDEST_WRITTEN_VERSION) {
+            throw new UnsupportedFormatException(
+                    "%s runs a release before 0.3.0; upgrade through 0.3.0, or stop all nodes and start them all on one release"
+                            .formatted(senderName));
         }
-        return receiver.isEmpty() || receiver.equals(address);
     }
 
     public static boolean isDiskError(Message response) {

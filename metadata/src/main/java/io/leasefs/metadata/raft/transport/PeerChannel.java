@@ -17,10 +17,12 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Requests to one other member, each a unary gRPC call. Any thread may send. */
 public final class PeerChannel {
+    private static final Logger logger = LoggerFactory.getLogger(PeerChannel.class);
 
     /** JRaft forgets its outstanding appends after a failure, and sends new ones. */
     private static final int MAX_QUEUED_APPEND_COUNT = 3 * RaftSettings.MAX_PIPELINED_APPEND_COUNT;
@@ -34,7 +36,6 @@ public final class PeerChannel {
 
     private final String address;
     private final Function<String, ManagedChannel> channelFactory;
-    private final PeerIdentities identities;
     private final Object channelLock = new Object();
     private volatile ManagedChannel channel;
     private long nextReconnectNanos = System.nanoTime();
@@ -50,15 +51,10 @@ public final class PeerChannel {
     private volatile long lastRoundTripNanos;
     private volatile long roundTripNanos;
 
-    public PeerChannel(
-            String address,
-            Function<String, ManagedChannel> channelFactory,
-            RestartTracker restartTracker,
-            PeerIdentities identities) {
+    public PeerChannel(String address, Function<String, ManagedChannel> channelFactory, RestartTracker restartTracker) {
         this.address = address;
         this.channelFactory = channelFactory;
         this.restartTracker = restartTracker;
-        this.identities = identities;
         channel = channelFactory.apply(address);
     }
 
@@ -109,7 +105,7 @@ public final class PeerChannel {
             wrongChannel = channel;
             channel = channelFactory.apply(address);
         }
-        LoggerFactory.getLogger(PeerChannel.class).warn("Reconnecting, because {}", cause.getMessage());
+        logger.warn("Reconnecting, because {}", cause.getMessage());
         wrongChannel.shutdownNow();
     }
 
@@ -174,7 +170,11 @@ public final class PeerChannel {
         @Override
         public void onNext(MemberMessage message) {
             try {
-                identities.checkResponder(address, message);
+                MemberMessages.checkRelease(message, "metadata server " + address);
+                // A host name can resolve to another member's IP address, and all members share one certificate name.
+                if (!message.getMemberAddress().equals(address)) {
+                    throw new WrongMemberException(address, message.getMemberAddress());
+                }
                 logFormatVersion = message.getLogFormatVersion();
                 response.complete(new PeerResponse(
                         MemberMessages.decodeMessage(message), message.getBootId(), message.getRestartToken()));
@@ -183,6 +183,8 @@ public final class PeerChannel {
                 response.completeExceptionally(e);
                 reconnectChannel(e);
             } catch (IOException e) {
+                lastFailureNanos = System.nanoTime();
+                logger.warn("Ignoring a response of metadata server {}: {}", address, e.getMessage());
                 response.completeExceptionally(e);
             }
         }

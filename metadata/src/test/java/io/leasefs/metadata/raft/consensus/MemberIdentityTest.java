@@ -8,26 +8,20 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A member's connection reaches another member than the intended one, as after an IP address has moved. */
 final class MemberIdentityTest {
     @TempDir
     Path directory;
 
-    @ParameterizedTest
-    @CsvSource({"false, false", "false, true", "true, false"})
-    void twoOfFiveMembersCommitNothing(boolean isSenderOld, boolean isReceiverOld) throws IOException {
+    @Test
+    void twoOfFiveMembersCommitNothing() throws IOException {
         try (var group = new TestGroup(directory, 5, TestGroup.NO_IMAGES)) {
             group.commitEntries(1);
             group.assertAcknowledgedEntriesEverywhere();
             TestMember leader = group.members.get(0);
             TestMember receiver = group.members.get(1);
             leader.stop();
-            leader.isOldRelease = isSenderOld;
-            receiver.isOldRelease = isReceiverOld;
             leader.misroutedAddresses.put(group.members.get(2).address, receiver);
             leader.start();
             group.transferLeadership(leader);
@@ -40,11 +34,10 @@ final class MemberIdentityTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void voteGateCountsAServerOnce(boolean isReceiverOld) throws IOException {
+    @Test
+    void voteGateCountsAServerOnce() throws IOException {
         try (var group = new TestGroup(directory, 3, TestGroup.NO_IMAGES)) {
-            TestMember member = restartWithMisroutedPeer(group, isReceiverOld);
+            TestMember member = restartWithMisroutedPeer(group);
 
             group.assertNoElection();
             assertThat(member.findAlert("vote_gate_closed")).isPresent();
@@ -54,7 +47,7 @@ final class MemberIdentityTest {
     @Test
     void reconnectsOnceTheAddressIsCorrect() throws IOException {
         try (var group = new TestGroup(directory, 3, TestGroup.NO_IMAGES)) {
-            TestMember member = restartWithMisroutedPeer(group, false);
+            TestMember member = restartWithMisroutedPeer(group);
             long roundCount = member.getMaintenanceRoundCount();
             waitUntil("it has probed its peers", () -> member.getMaintenanceRoundCount() > roundCount + 1);
 
@@ -91,14 +84,13 @@ final class MemberIdentityTest {
     }
 
     /** Stops the last member, and restarts the first, which then reaches the second in place of the last. */
-    private static TestMember restartWithMisroutedPeer(TestGroup group, boolean isReceiverOld) throws IOException {
+    private static TestMember restartWithMisroutedPeer(TestGroup group) throws IOException {
         group.commitEntries(1);
         group.assertAcknowledgedEntriesEverywhere();
         TestMember member = group.members.getFirst();
         member.stop();
         group.members.getLast().stop();
         waitUntil("nobody leads", () -> group.members.stream().noneMatch(TestMember::isLeader));
-        group.members.get(1).isOldRelease = isReceiverOld;
         member.misroutedAddresses.put(group.members.getLast().address, group.members.get(1));
         member.start();
         return member;

@@ -2,13 +2,12 @@ package io.leasefs.metadata.raft.consensus;
 
 import static io.leasefs.metadata.raft.consensus.TestGroup.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.google.protobuf.Message;
+import io.leasefs.metadata.namespace.LogFormat;
 import io.leasefs.protocol.io.DurableFiles;
-import io.leasefs.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MembershipTest {
@@ -57,16 +57,86 @@ class MembershipTest {
         TestMember leader = group.waitForLeader();
         assertThat(leader.areAllMembersUpgraded()).isTrue();
         TestMember follower = group.getOtherMembers(leader).getFirst();
-        follower.isOldRelease = true;
+        follower.logFormatVersion = LogFormat.VERSION_7;
         waitUntil("the leader sees the old release", () -> !leader.areAllMembersUpgraded());
-        follower.isOldRelease = false;
+        follower.logFormatVersion = LogFormat.CURRENT_VERSION;
         waitUntil("the leader sees the upgrade", leader::areAllMembersUpgraded);
 
         List<TestMember> addedMembers = List.of(group.addMember(), group.addMember());
-        addedMembers.getLast().isOldRelease = true;
+        addedMembers.getLast().logFormatVersion = LogFormat.VERSION_7;
         waitUntil(
                 "the change is refused",
                 () -> group.waitForLeader().setMembers(group.members).contains("runs an older release"));
+    }
+
+    @Test
+    void memberOfReleaseBefore030IsNamedAndDoesNotCount() {
+        TestMember leader = group.waitForLeader();
+        TestMember oldMember = group.getOtherMembers(leader).getFirst();
+        oldMember.logFormatVersion = LogFormat.VERSION_4;
+
+        assertThat(leader.transferLeadership(oldMember)).contains(oldMember.address + " runs a release before 0.3.0");
+
+        group.getOtherMembers(leader).getLast().stop();
+        assertThat(leader.proposeEntry("minority")).isNotNull();
+        waitUntil("it steps down", () -> !leader.isLeader());
+        group.assertNoElection();
+    }
+
+    /** Without the removal, {@code RolledBackMemberTest} shows that these restarts leave no leader. */
+    @ParameterizedTest
+    @CsvSource({"3, current", "3, old", "3, empty", "5, current", "5, old", "5, empty"})
+    void allMembersRestartAfterRemovalOfStoppedMember(int memberCount, String diskState) throws IOException {
+        while (group.members.size() < memberCount) {
+            group.addMember();
+        }
+        TestMember replacedMember = firstMembers.getFirst();
+        Path spareDisk = replacedMember.createSpareDisk(diskState.equals("empty"));
+        setMembers(group.members);
+        group.assertAcknowledgedEntriesEverywhere();
+        TestMember stoppedMember = group.members.getLast();
+        stoppedMember.stop();
+        List<TestMember> remainingMembers = group.getOtherMembers(stoppedMember);
+        setMembers(remainingMembers);
+        group.commitEntries(3);
+
+        remainingMembers.forEach(TestMember::stop);
+        if (!diskState.equals("current")) {
+            replacedMember.stopAndReplaceDisk(spareDisk);
+        }
+        TestGroup.startMembers(remainingMembers);
+        group.commitEntries(3);
+        group.assertAcknowledgedEntriesEverywhere();
+
+        stoppedMember.start();
+        setMembers(group.members);
+        group.assertAcknowledgedEntriesEverywhere();
+        replacedMember.stop();
+        group.commitEntries(1);
+        group.assertAcknowledgedEntriesEverywhere();
+    }
+
+    /** The two would be a majority of the group that both of their directories name. */
+    @Test
+    void removedMemberAndOldDiskElectNoLeader() throws IOException {
+        TestMember rolledBackMember = firstMembers.get(0);
+        TestMember currentMember = firstMembers.get(1);
+        TestMember removedMember = firstMembers.get(2);
+        Path oldDisk = rolledBackMember.createSpareDisk(false);
+        removedMember.isIsolated = true;
+        setMembers(List.of(rolledBackMember, currentMember));
+        group.commitEntries(3);
+        waitUntil("the removed member does not lead", () -> !removedMember.isLeader());
+
+        currentMember.stop();
+        rolledBackMember.stopAndReplaceDisk(oldDisk);
+        rolledBackMember.start();
+        removedMember.isIsolated = false;
+        group.assertNoElection();
+
+        currentMember.start();
+        setMembers(firstMembers);
+        group.assertAcknowledgedEntriesEverywhere();
     }
 
     @Test
@@ -83,8 +153,7 @@ class MembershipTest {
             group.commitEntries(3);
             group.assertAcknowledgedEntriesEverywhere();
         }
-        assertThat(group.waitForLeader().setMembers(group.members.subList(2, 6)))
-                .contains("1, 3 or 5 members");
+        assertThat(group.waitForLeader().setMembers(group.members)).contains("1 to 5 members");
         assertThat(group.waitForLeader().setMembers(group.members.subList(2, 5)))
                 .contains("does not answer");
     }
@@ -208,6 +277,9 @@ class MembershipTest {
         while (group.members.size() < newMemberCount) {
             group.addMember();
         }
+        if (newMemberCount == 1) {
+            restartMembersConfiguredAlone();
+        }
         TestMember oldLeader = logUncommittedChange(leader -> newMemberCount == 1 ? List.of(leader) : group.members);
         oldLeader.dropsRequest = (peer, _) -> firstMembers.contains(peer);
 
@@ -216,7 +288,9 @@ class MembershipTest {
 
     @Test
     void leadsAgainAfterRestartWithUncommittedChangeToOneMember() throws IOException {
+        restartMembersConfiguredAlone();
         TestMember oldLeader = logUncommittedChange(List::of);
+        oldLeader.configuredAddresses = group.getAddresses();
         for (int index = 0; index < 20; index++) {
             oldLeader.submitEntry(oldLeader.stateMachine.leaderTerm, "uncommitted");
         }
@@ -303,13 +377,36 @@ class MembershipTest {
                 () -> group.waitForLeader().setMembers(members).isEmpty());
     }
 
+    private void restartMembersConfiguredAlone() throws IOException {
+        for (TestMember member : firstMembers) {
+            member.stop();
+            member.configuredAddresses = List.of(member.address);
+        }
+        TestGroup.startMembers(firstMembers);
+        group.assertAcknowledgedEntriesEverywhere();
+    }
+
     @Test
-    @ExpectedFailure("the directory of a shrunk group cannot be told from an old copy of a group that has grown")
-    void soleMemberRestartsWithItsOldConfiguration() {
-        TestMember member = group.waitForLeader();
+    void shrinksToOneMemberOnlyIfThatMemberCanRestart() throws IOException {
+        for (TestMember member : firstMembers) {
+            waitUntil(
+                    "the change is refused",
+                    () -> group.waitForLeader()
+                            .setMembers(List.of(member))
+                            .contains("metadata.addresses=" + member.address));
+        }
+        assertThat(group.waitForLeader().getMembership().getAddressesList()).hasSize(3);
+
+        TestMember member = firstMembers.getFirst();
+        member.stop();
+        member.configuredAddresses = List.of(member.address);
+        member.start();
+        group.transferLeadership(member);
         setMembers(List.of(member));
         group.members.forEach(TestMember::stop);
+        member.start();
 
-        assertThatCode(member::start).doesNotThrowAnyException();
+        group.commitEntries(1);
+        group.assertAcknowledgedEntriesEverywhere();
     }
 }

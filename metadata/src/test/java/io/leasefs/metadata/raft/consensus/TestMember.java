@@ -31,6 +31,7 @@ import io.leasefs.protocol.wire.Membership;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.MetadataServerStatus;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -64,8 +65,8 @@ final class TestMember implements StorageDevice {
     /** Runs after this member has handled a peer's response, with the peer and the body of the request. */
     volatile BiConsumer<TestMember, Message> onResponse = (_, _) -> {};
 
-    /** Whether this member sends no log format version, and neither sends nor checks names, as release 0.1.0 does. */
-    volatile boolean isOldRelease;
+    /** The log format version in this member's messages, which identifies its release. */
+    volatile int logFormatVersion = LogFormat.CURRENT_VERSION;
 
     /** Delays each response to a request of this member, as a slow link does. */
     volatile long responseDelayMillis;
@@ -321,6 +322,14 @@ final class TestMember implements StorageDevice {
         return usableBytes;
     }
 
+    private static InputStream encodeWithVersion(MemberMessage message, int version) {
+        return message.toBuilder()
+                .setLogFormatVersion(version)
+                .build()
+                .toByteString()
+                .newInput();
+    }
+
     /** Expires every call while either end is isolated, and empties each dropped request. */
     private final class PartitionedChannel extends ManagedChannel {
         private final ManagedChannel channel;
@@ -349,16 +358,8 @@ final class TestMember implements StorageDevice {
                             new SimpleForwardingClientCallListener<>(listener) {
                                 @Override
                                 public void onMessage(R message) {
-                                    super.onMessage(
-                                            peer.isOldRelease
-                                                    ? method.parseResponse(((MemberMessage) message)
-                                                            .toBuilder()
-                                                                    .clearLogFormatVersion()
-                                                                    .clearMemberAddress()
-                                                                    .build()
-                                                                    .toByteString()
-                                                                    .newInput())
-                                                    : message);
+                                    super.onMessage(method.parseResponse(
+                                            encodeWithVersion((MemberMessage) message, peer.logFormatVersion)));
                                 }
 
                                 @Override
@@ -385,14 +386,8 @@ final class TestMember implements StorageDevice {
                                     emptyMessage.toByteString().newInput()));
                         } else {
                             sentBootIds.put(peer, bootId);
-                            MemberMessage.Builder sent = ((MemberMessage) message).toBuilder();
-                            if (peer.isOldRelease) {
-                                sent.setMemberAddress(peer.address);
-                            } else if (isOldRelease) {
-                                sent.clearMemberAddress();
-                            }
-                            super.sendMessage(method.parseRequest(
-                                    sent.build().toByteString().newInput()));
+                            super.sendMessage(
+                                    method.parseRequest(encodeWithVersion((MemberMessage) message, logFormatVersion)));
                         }
                     } catch (IOException e) {
                         throw new UncheckedIOException(e);
