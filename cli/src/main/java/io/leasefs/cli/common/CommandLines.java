@@ -19,6 +19,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
 
 /** The value syntax, error output and exit statuses that all commands share. */
 public final class CommandLines {
+    /** What a shell reports for a process that SIGPIPE has ended. The command has not finished, so it must not report success. */
+    private static final int BROKEN_PIPE_EXIT_STATUS = 141;
+
     private CommandLines() {}
 
     /**
@@ -80,7 +83,7 @@ public final class CommandLines {
 
     private static int handleFailure(Exception error) {
         if (error instanceof BrokenPipeException) {
-            return ExitCode.OK;
+            return BROKEN_PIPE_EXIT_STATUS;
         }
         LoggerFactory.getLogger(CommandLines.class).debug("Command failed", error);
         ErrorMessages.printError(error);

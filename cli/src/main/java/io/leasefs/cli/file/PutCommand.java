@@ -45,8 +45,14 @@ public final class PutCommand extends ClientCommand {
 
     @Option(
             names = {"-r", "--recursive"},
-            description = "Copy a directory to PATH, or into it if it exists. Symbolic links are followed.")
+            description = "Copy a directory to PATH, or into it if it exists.")
     boolean isRecursive;
+
+    @Option(
+            names = {"-L", "--dereference"},
+            description =
+                    "With --recursive, copy the targets of the symbolic links in the directory. Otherwise each link is reported as a failure.")
+    boolean shouldDereference;
 
     @Mixin
     StreamCopier copier;
@@ -84,6 +90,7 @@ public final class PutCommand extends ClientCommand {
     }
 
     private void copyTree(LeaseFsClient client, String path) throws IOException {
+        Path treeRoot = getTreeRoot();
         var totalBytes = new AtomicLong();
         if (!copier.isQuiet) {
             visitLocalTree(
@@ -99,11 +106,13 @@ public final class PutCommand extends ClientCommand {
                             if (!Path.of(file.toString()).equals(file)) {
                                 throw new IOException("its name is not UTF-8");
                             }
-                            String filePath = path + "/" + localPath.relativize(file);
+                            String filePath = path + "/" + treeRoot.relativize(file);
                             if (attributes.isDirectory()) {
                                 client.createDirectory(filePath, true);
                             } else if (attributes.isRegularFile()) {
                                 publishFile(client, file, filePath);
+                            } else if (attributes.isSymbolicLink()) {
+                                throw new IOException("it is a symbolic link; --dereference copies its target");
                             } else {
                                 throw new IOException("it is neither a regular file nor a directory");
                             }
@@ -113,11 +122,19 @@ public final class PutCommand extends ClientCommand {
         });
     }
 
+    /** LOCAL itself may be a symbolic link, which is always followed. */
+    private Path getTreeRoot() throws IOException {
+        return Files.isSymbolicLink(localPath) ? localPath.toRealPath() : localPath;
+    }
+
     private void visitLocalTree(
             BiConsumer<Path, BasicFileAttributes> visitor, BiConsumer<Path, IOException> failureListener)
             throws IOException {
         Files.walkFileTree(
-                localPath, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, new SimpleFileVisitor<>() {
+                getTreeRoot(),
+                shouldDereference ? Set.of(FileVisitOption.FOLLOW_LINKS) : Set.of(),
+                Integer.MAX_VALUE,
+                new SimpleFileVisitor<>() {
                     @Override
                     public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes) {
                         return visitFile(directory, attributes);

@@ -185,6 +185,25 @@ class FileCommandTest {
     }
 
     @Test
+    void copiesTargetsOfSymbolicLinksInTreeOnlyOnRequest() throws Exception {
+        Path source = Files.createDirectory(localDirectory.resolve("tree"));
+        Path outside = Files.createDirectory(localDirectory.resolve("outside"));
+        Files.writeString(source.resolve("own"), "own");
+        Files.createSymbolicLink(source.resolve("file-link"), Files.writeString(outside.resolve("secret"), "secret"));
+        Files.createSymbolicLink(source.resolve("directory-link"), outside);
+        String rootLink = Files.createSymbolicLink(localDirectory.resolve("root-link"), source)
+                .toString();
+
+        commands.runCommand("put", "-r", rootLink, "/without-links")
+                .assertFailure("file-link", "directory-link", "--dereference");
+        commands.runCommand("put", "-r", "-L", rootLink, "/with-links").assertSuccess();
+
+        assertThat(commands.runCommand("ls", "-R", "/without-links").getLines()).containsExactly("/without-links/own");
+        assertThat(commands.runCommand("ls", "-R", "/with-links").getLines())
+                .contains("/with-links/own", "/with-links/file-link", "/with-links/directory-link/secret");
+    }
+
+    @Test
     void traversesTheLongestPathAndReportsALongerOne() throws Exception {
         String path = "/d".repeat(FilePath.MAX_PATH_BYTES / 2);
         cluster.writeFile(path, CONTENT, 5);
@@ -236,7 +255,14 @@ class FileCommandTest {
         assertThat(process.getInputStream().readNBytes(10)).isEqualTo(CONTENT.generateBytes(0, 10));
         process.getInputStream().close();
         assertThat(process.getErrorStream().readAllBytes()).isEmpty();
-        assertThat(process.waitFor()).isZero();
+        assertThat(process.waitFor()).isEqualTo(141);
+        // The pipe is closed before the command starts, so its first line cannot be written.
+        ProcessBuilder check = commands.createProcessBuilder("fsck", "/sample");
+        check.command().addAll(0, List.of("bash", "-c", "read -r; exec \"$@\"", "-"));
+        process = commands.startProcess(check);
+        process.getInputStream().close();
+        process.getOutputStream().close();
+        assertThat(process.waitFor()).isEqualTo(141);
 
         commands.runCommand(commands.createProcessBuilder("cat", "/sample").redirectOutput(new File("/dev/full")))
                 .assertFailure("stdout", "No space left");
