@@ -28,6 +28,7 @@ import io.leasefs.cli.mount.MountCommand;
 import io.leasefs.cli.node.ChunkServerCommand;
 import io.leasefs.cli.node.GatewayCommand;
 import io.leasefs.cli.node.MetadataServerCommand;
+import io.leasefs.cli.node.ShutdownHook;
 import io.leasefs.cli.record.RecordCommand;
 import java.nio.file.Path;
 import java.util.List;
@@ -45,8 +46,8 @@ import picocli.CommandLine.ScopeType;
         synopsisSubcommandLabel = "COMMAND",
         footer = {
             "",
-            "Sizes read like 4MiB, durations like 10s. Exit status is 0 for success, 1 for failure and 2 for wrong"
-                    + " usage. Run 'leasefs COMMAND --help' for a command's options."
+            "Sizes read like 4MiB, durations like 10s. Exit status is 0 for success, 1 for failure, 2 for wrong"
+                    + " usage and 141 if stdout is a closed pipe. Run 'leasefs COMMAND --help' for a command's options."
         })
 public final class Main {
     private static final List<Class<?>> SUBCOMMANDS = List.of(
@@ -112,7 +113,13 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        int exitStatus = runCommand(arguments);
+        ShutdownHook.installIfNode();
+        int exitStatus;
+        try {
+            exitStatus = runCommand(arguments);
+        } finally {
+            ShutdownHook.clearAction();
+        }
         // Waits for the lines that record has queued.
         System.err.close();
         // System.exit would block after a signal, while record's shutdown hook waits for this thread's exit status.

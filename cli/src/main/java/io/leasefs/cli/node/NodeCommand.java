@@ -54,7 +54,7 @@ public abstract class NodeCommand extends Subcommand {
      * the steps that can wait indefinitely, and before the node accepts an upload or sends a heartbeat.
      */
     final void installShutdownHook() {
-        Runtime.getRuntime().addShutdownHook(new Thread(this::stopStartedNode, "shutdown"));
+        ShutdownHook.setAction(this::stopStartedNode);
     }
 
     private void stopStartedNode() {

@@ -9,6 +9,8 @@ import io.leasefs.cli.cluster.LocalNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,7 +54,7 @@ class NodeCommandTest {
                                     .count()
                             > 1);
             waitingServer.sendSignal("TERM");
-            waitingServer.waitForExit();
+            assertThat(waitingServer.waitForExit().exitCode()).isZero();
             assertThat(waitingServer.getErrorText()).doesNotContain("Started with");
         } else {
             commands.runCommand(command, configOption).assertFailure(dataDirectory, "format");
@@ -69,6 +71,48 @@ class NodeCommandTest {
                 node.getConfigFile(),
                 Files.readString(node.getConfigFile()).replace("cluster.id=", "cluster.id=other-"));
         commands.runCommand(command, configOption, "--format").assertFailure("other-");
+    }
+
+    /** The configuration file is a named pipe, so the node stays at the first step of its start. */
+    @ParameterizedTest
+    @CsvSource({"metadata-server, 0", "chunk-server, 0", "gateway, 0", "chunk-server --format-only, 143"})
+    void signalAtStartEndsOnlyANodeWithStatusZero(String commandLine, int expectedExitCode) throws Exception {
+        Path configFile = directory.resolve("pipe.properties");
+        assertThat(new ProcessBuilder("mkfifo", configFile.toString()).start().waitFor())
+                .isZero();
+        ProcessBuilder builder = commands.createProcessBuilder(commandLine.split(" "));
+        builder.command().add("--config=" + configFile);
+        var node = new RunningCommand(commands.startProcess(builder));
+
+        // The open returns once the node has opened the pipe.
+        try (var _ = Files.newOutputStream(configFile)) {
+            node.sendSignal("TERM");
+            assertThat(node.waitForExit().exitCode()).isEqualTo(expectedExitCode);
+        }
+    }
+
+    /** {@code MaxRAM} is what the JVM derives from a container's limit. */
+    @ParameterizedTest
+    @CsvSource({
+        "metadata-server, 1024, 716",
+        "chunk-server, 1024, 512",
+        "gateway, 1024, 512",
+        "put, 512, 256",
+        "record, 512, 256",
+        "chunk-server, 131072, 2048",
+        "gateway, 131072, 4096",
+        "put, 131072, 1024"
+    })
+    void sizesHeapWithinMemoryLimit(String command, long limitMebibytes, long expectedMebibytes) throws Exception {
+        ProcessBuilder builder = commands.createProcessBuilder(command, "--help");
+        builder.environment()
+                .put("LEASEFS_JAVA_OPTIONS", "-XX:MaxRAM=%dm -XX:+PrintFlagsFinal".formatted(limitMebibytes));
+
+        Matcher flag = Pattern.compile(" MaxHeapSize += (\\d+)")
+                .matcher(commands.runCommand(builder).stderr());
+
+        assertThat(flag.find()).isTrue();
+        assertThat(Long.parseLong(flag.group(1)) >> 20).isBetween(expectedMebibytes - 32, expectedMebibytes + 32);
     }
 
     @ParameterizedTest
