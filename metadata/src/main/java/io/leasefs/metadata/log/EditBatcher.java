@@ -61,7 +61,7 @@ public final class EditBatcher {
     private long lastAppendNanoTime;
     private boolean isAppendScheduled;
     private boolean isClosed;
-    private int formatVersion;
+    private int formatVersion = LogFormat.OLDEST_WRITTEN_VERSION;
 
     public EditBatcher(
             EventLoop loop, EditLog editLog, long term, LongSupplier expiryClock, IntSupplier stateFormatVersion) {
