@@ -8,6 +8,7 @@ import io.leasefs.verification.blackbox.checker.Violation.Kind;
 import io.leasefs.verification.blackbox.history.Operation;
 import io.leasefs.verification.blackbox.history.OperationType;
 import io.leasefs.verification.blackbox.history.Response;
+import io.leasefs.verification.blackbox.history.Response.EndMark;
 import io.leasefs.verification.blackbox.history.Response.Entry;
 import io.leasefs.verification.blackbox.history.Response.Outcome;
 import io.leasefs.verification.blackbox.history.Response.Segment;
@@ -27,6 +28,10 @@ public enum Corruption {
     OTHER_BYTES(Kind.PREFIX_MISMATCH),
     /** A flush that a lease recovery has cut off is acknowledged. */
     FENCED_FLUSH(Kind.MULTIPLE_WRITERS),
+    /** The final status lacks an {@code end_unproven} that a client has seen. */
+    CLEARED_END_MARK(Kind.WRONG_END_MARK),
+    /** A file that was never recovered has {@code end_unproven}. */
+    FALSE_END_MARK(Kind.WRONG_END_MARK),
     /** A listing has an entry that nobody created. */
     PHANTOM_ENTRY(Kind.NAMESPACE_NOT_LINEARIZABLE);
 
@@ -83,6 +88,14 @@ public enum Corruption {
                                 && response.isRejectedWith("LEASE_LOST")
                                 && offset > read.response().length())
                         .map(_ -> replaceResponse(operation, Response.OK));
+            case CLEARED_END_MARK ->
+                finalRead
+                        .filter(read -> response.endMark() == EndMark.UNPROVEN && operation.precedes(read))
+                        .map(read -> replaceResponse(read, read.response().withEndUnproven(false)));
+            case FALSE_END_MARK ->
+                Optional.of(operation)
+                        .filter(_ -> response.endMark() == EndMark.PROVEN && isEveryLeaseClosed(scopeHistory))
+                        .map(_ -> replaceResponse(operation, response.withEndUnproven(true)));
             case PHANTOM_ENTRY ->
                 Optional.of(operation)
                         .filter(_ -> isOk && operation.hasType(OperationType.LIST))
@@ -93,6 +106,14 @@ public enum Corruption {
                                                 Stream.of(new Entry("/phantom", true, Entry.UNREPORTED_ID)))
                                         .toList())));
         };
+    }
+
+    private static boolean isEveryLeaseClosed(List<Operation> scopeHistory) {
+        return scopeHistory.stream()
+                        .filter(open -> open.hasType(OperationType.OPEN_NEW) || open.hasType(OperationType.OPEN_APPEND))
+                        .filter(open -> !open.hasOutcome(Outcome.REJECTED))
+                        .count()
+                == HistoryChecker.countOperations(scopeHistory, CLOSE, Outcome.OK);
     }
 
     private static boolean isAcknowledgedFlush(Operation operation) {

@@ -14,6 +14,7 @@ import static io.leasefs.verification.blackbox.history.OperationType.STAT_FILE;
 import io.leasefs.verification.blackbox.checker.Violation.Kind;
 import io.leasefs.verification.blackbox.history.Operation;
 import io.leasefs.verification.blackbox.history.OperationType;
+import io.leasefs.verification.blackbox.history.Response.EndMark;
 import io.leasefs.verification.blackbox.history.Response.Outcome;
 import io.leasefs.verification.blackbox.history.Response.Segment;
 import java.util.ArrayList;
@@ -44,6 +45,7 @@ final class FileChecker {
         checkLengthOrder();
         selectOperations(OPEN_NEW, OPEN_APPEND).filter(FileChecker::isOk).forEach(this::checkLease);
         checkOpenObservations();
+        checkEndMarks();
         if (selectOperations(OPEN_NEW).anyMatch(FileChecker::isOk)) {
             requireFinalOperation(FINAL_REPLICATION);
             requireFinalOperation(FINAL_READ);
@@ -154,6 +156,34 @@ final class FileChecker {
     private boolean canHoldLease(Operation open, Operation observation) {
         return !observation.precedes(open)
                 && (!isOk(open) || selectLeaseEnds(open).noneMatch(end -> end.precedes(observation)));
+    }
+
+    /** Checks that only a lease recovery sets {@code end_unproven}, and that nothing clears it. */
+    private void checkEndMarks() {
+        Optional<Operation> firstMarked = operations.stream()
+                .filter(operation -> hasEndMark(operation, EndMark.UNPROVEN))
+                .min(Comparator.comparingLong(Operation::completeNanos));
+        firstMarked.ifPresent(marked -> {
+            if (selectOperations(OPEN_NEW, OPEN_APPEND).noneMatch(open -> canCauseEndMark(open, marked))) {
+                addViolation(Kind.WRONG_END_MARK, "no lease recovery can have set end_unproven", marked);
+            }
+            operations.stream()
+                    .filter(later -> marked.precedes(later) && hasEndMark(later, EndMark.PROVEN))
+                    .findFirst()
+                    .ifPresent(later -> addViolation(Kind.WRONG_END_MARK, "end_unproven was cleared", marked, later));
+        });
+    }
+
+    private boolean canCauseEndMark(Operation open, Operation marked) {
+        return !open.hasOutcome(Outcome.REJECTED)
+                && !marked.precedes(open)
+                && (!isOk(open)
+                        || selectLeaseEnds(open)
+                                .noneMatch(end -> end.hasType(CLOSE) || hasEndMark(end, EndMark.PROVEN)));
+    }
+
+    private static boolean hasEndMark(Operation operation, EndMark endMark) {
+        return operation.response().endMark() == endMark;
     }
 
     private void checkDurability(Operation finalRead) {

@@ -18,6 +18,7 @@ public record Violation(Kind kind, String scope, String message, List<Operation>
         LENGTH_NOT_FLUSH_POINT,
         MULTIPLE_WRITERS,
         ENDED_LEASE_REPORTED_OPEN,
+        WRONG_END_MARK,
         WRONG_ACCESS_DECISION,
         NOT_RECOVERED,
         UNCHECKED_EXCEPTION,

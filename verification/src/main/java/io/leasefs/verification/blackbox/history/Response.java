@@ -9,11 +9,18 @@ import java.util.List;
  * @param error the names of the possible error codes, separated by {@code |}, if {@code REJECTED}, otherwise a description
  * @param length the file length that the operation observed
  * @param open whether the file was open for writing
+ * @param endMark the file's {@code end_unproven}
  * @param entries the inodes that a namespace operation observed or created
  * @param segments the content that a read observed, from offset 0
  */
 public record Response(
-        Outcome outcome, String error, long length, boolean open, List<Entry> entries, List<Segment> segments) {
+        Outcome outcome,
+        String error,
+        long length,
+        boolean open,
+        EndMark endMark,
+        List<Entry> entries,
+        List<Segment> segments) {
     public static final Response OK = ofLength(0, false);
 
     /** How an operation ended. */
@@ -27,6 +34,13 @@ public record Response(
         UNKNOWN,
         /** The client received bytes or a length that no writer produced. */
         CORRUPT
+    }
+
+    /** The value of {@code end_unproven}, which only some interfaces report. */
+    public enum EndMark {
+        UNREPORTED,
+        PROVEN,
+        UNPROVEN
     }
 
     /** An inode, with its path below the scope. */
@@ -43,20 +57,25 @@ public record Response(
                 && Splitter.on('|').splitToList(error).contains(errorCode);
     }
 
+    public Response withEndUnproven(boolean isEndUnproven) {
+        return new Response(
+                outcome, error, length, open, isEndUnproven ? EndMark.UNPROVEN : EndMark.PROVEN, entries, segments);
+    }
+
     public static Response ofLength(long length, boolean open) {
-        return new Response(Outcome.OK, "", length, open, List.of(), List.of());
+        return new Response(Outcome.OK, "", length, open, EndMark.UNREPORTED, List.of(), List.of());
     }
 
     public static Response ofEntries(List<Entry> entries) {
-        return new Response(Outcome.OK, "", 0, false, List.copyOf(entries), List.of());
+        return new Response(Outcome.OK, "", 0, false, EndMark.UNREPORTED, List.copyOf(entries), List.of());
     }
 
     public static Response ofSegments(List<Segment> segments) {
         long length = segments.isEmpty() ? 0 : segments.getLast().end();
-        return new Response(Outcome.OK, "", length, false, List.of(), List.copyOf(segments));
+        return new Response(Outcome.OK, "", length, false, EndMark.UNREPORTED, List.of(), List.copyOf(segments));
     }
 
     public static Response ofError(Outcome outcome, String error) {
-        return new Response(outcome, error, 0, false, List.of(), List.of());
+        return new Response(outcome, error, 0, false, EndMark.UNREPORTED, List.of(), List.of());
     }
 }

@@ -87,8 +87,9 @@ public final class FinalVerifier {
     private void verifyFile(String path) {
         ReaderWorker reader = new ReaderWorker(client, recorder, new Random(path.hashCode()));
         recordWithRetries(OperationType.FINAL_READ, path, () -> {
-            checkClosed(waitForResult(client.getStatus(path)));
-            return reader.readFile(path);
+            FileStatus status = waitForResult(client.getStatus(path));
+            checkClosed(status);
+            return reader.readFile(path).withEndUnproven(status.isEndUnproven());
         });
         recordWithRetries(OperationType.FINAL_REPLICATION, path, () -> {
             listRecoveredEntries(path);

@@ -42,7 +42,7 @@ final class ReaderWorker {
     Response recordStatus(String path) {
         return recorder.recordCall(Request.forScope(OperationType.STAT_FILE, path), () -> {
             FileStatus status = waitForResult(client.getStatus(path));
-            return Response.ofLength(status.length(), status.isOpen());
+            return Response.ofLength(status.length(), status.isOpen()).withEndUnproven(status.isEndUnproven());
         });
     }
 

@@ -194,6 +194,28 @@ class FileCheckerTest {
         assertThat(findViolationKinds()).containsExactly(Kind.WRONG_ACCESS_DECISION);
     }
 
+    @Test
+    void acceptsEndMarkOfRecoveryThatAnAppendKeeps() {
+        putRead(30, STAT_FILE, Response.ofLength(100, true).withEndUnproven(false));
+        putRead(75, STAT_FILE, Response.ofLength(200, false).withEndUnproven(true));
+        putRead(110, STAT_FILE, Response.ofLength(250, false).withEndUnproven(true));
+        assertThat(findViolationKinds()).isEmpty();
+    }
+
+    @Test
+    void rejectsClearedEndMark() {
+        putRead(75, STAT_FILE, Response.ofLength(200, false).withEndUnproven(true));
+        putRead(110, STAT_FILE, Response.ofLength(250, false).withEndUnproven(false));
+        assertThat(findViolationKinds()).containsOnly(Kind.WRONG_END_MARK);
+    }
+
+    @Test
+    void rejectsEndMarkThatAppearsAfterAClose() {
+        putRead(75, STAT_FILE, Response.ofLength(200, false).withEndUnproven(false));
+        putRead(110, STAT_FILE, Response.ofLength(250, false).withEndUnproven(true));
+        assertThat(findViolationKinds()).containsExactly(Kind.WRONG_END_MARK);
+    }
+
     private List<Kind> findViolationKinds() {
         return HistoryChecker.findViolations(List.copyOf(operationsByTime.values()), 0).stream()
                 .map(Violation::kind)
