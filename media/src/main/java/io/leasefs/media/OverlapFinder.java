@@ -1,160 +1,90 @@
 package io.leasefs.media;
 
-import io.leasefs.media.SplitListener.Warning;
+import io.leasefs.media.parser.KeyFrame;
+import io.leasefs.media.scan.EntryPoint;
 import java.util.ArrayDeque;
-import java.util.List;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Withholds the entry point of a key frame until it is known where the previous file must end. A decoder that starts at the key
- * frame omits the <i>leading frames</i> of an open group of pictures, which follow it but are presented before it, and with intra
- * refresh all frames up to the end of the refresh. The previous file then extends beyond the entry point, over those frames.
+ * Withholds an entry point until all later frames of all video tracks decode in a file that starts there. The previous file extends up
+ * to that offset. It counts key frames, as their {@link io.leasefs.media.codec.KeyFrameType} prescribes, and predicts nothing.
  */
 final class OverlapFinder {
-    /** More frames in a row without a later presentation time indicate a discontinuity. */
-    private static final int MAX_REORDERED_FRAME_COUNT = 32;
+    /** Once this many entry points are withheld, the first one no longer waits for another video track. */
+    private static final int MAX_ENTRY_POINT_COUNT = 64;
 
-    private static final int MAX_KEY_FRAME_COUNT = 512;
+    /** A track without a frame during this many of the primary track has stopped. */
+    private static final int MAX_SILENT_FRAME_COUNT = 512;
 
-    /** The second field of a key frame can precede its leading frames. */
-    private static final int WATCHED_FRAME_COUNT = 2;
+    /** A track's first key frame after the entry point has not arrived. */
+    private static final int UNKNOWN_COUNT = -1;
 
-    private static final long UNKNOWN_OFFSET = Long.MAX_VALUE;
+    /** @param remainingCountsByTrack the key frames that each track must still reach */
+    private record Overlap(EntryPoint entryPoint, Map<Long, Integer> remainingCountsByTrack) {}
 
-    private static final class KeyFrame {
-        final long offset;
-        final long time;
+    private final ArrayDeque<Overlap> overlaps = new ArrayDeque<>();
 
-        /** The previous file ends before the last of this many frames that advance the presentation time. */
-        int remainingFrameCount;
+    /** The value of {@code primaryFrameCount} at the last frame of each track that has not stopped. */
+    private final Map<Long, Long> lastFrameCountsByTrack = new HashMap<>();
 
-        long overlapEndOffset = UNKNOWN_OFFSET;
-        boolean needsOverlap;
+    private long primaryFrameCount;
 
-        /** Null until the key frame is known to be at a boundary. */
-        @Nullable
-        EntryPoint entryPoint;
+    void setVideoTracks(Collection<Long> trackIds) {
+        lastFrameCountsByTrack.clear();
+        trackIds.forEach(trackId -> lastFrameCountsByTrack.put(trackId, primaryFrameCount));
+    }
 
-        KeyFrame(long offset, long time, int recoveryFrameCount) {
-            this.offset = offset;
-            this.time = time;
-            remainingFrameCount = recoveryFrameCount + 1;
-            needsOverlap = recoveryFrameCount > 0;
+    void addVideoFrames(long trackId, boolean isPrimary, long frameCount) {
+        primaryFrameCount += isPrimary ? frameCount : 0;
+        lastFrameCountsByTrack.put(trackId, primaryFrameCount);
+    }
+
+    void addKeyFrame(KeyFrame keyFrame, @Nullable EntryPoint entryPoint) {
+        int keyFrameCount = keyFrame.type().getOverlapKeyFrameCount();
+        if (entryPoint != null) {
+            lastFrameCountsByTrack.values().removeIf(count -> primaryFrameCount - count > MAX_SILENT_FRAME_COUNT);
+            var counts = new HashMap<Long, Integer>();
+            lastFrameCountsByTrack.keySet().forEach(trackId -> counts.put(trackId, UNKNOWN_COUNT));
+            counts.put(keyFrame.trackId(), UNKNOWN_COUNT);
+            overlaps.forEach(overlap -> overlap.remainingCountsByTrack.keySet().retainAll(counts.keySet()));
+            overlaps.add(new Overlap(entryPoint, counts));
         }
-    }
-
-    private final SplitListener listener;
-    private final ArrayDeque<KeyFrame> keyFrames = new ArrayDeque<>();
-    private long lastTime;
-    private long maxTime;
-    private int reorderedFrameCount;
-    private boolean hasLeadingFrames;
-
-    /** The last key frame whose entry point is reported. A later leading frame of it is in no file that plays it. */
-    private KeyFrame watchedKeyFrame = new KeyFrame(0, 0, 0);
-
-    private int watchedFrameCount;
-
-    OverlapFinder(SplitListener listener) {
-        this.listener = listener;
-    }
-
-    /** Adds a frame of the first video stream, in decoding order, and returns whether an overlap ends at {@code offset}. */
-    boolean addFrame(long offset, long presentationTime) {
-        listener.addVideoFrame(presentationTime);
-        if (watchedFrameCount > 0) {
-            watchedFrameCount--;
-            if (presentationTime < watchedKeyFrame.time) {
-                addLeadingFrame();
-                listener.addWarning(Warning.DEPENDENT_KEY_FRAME, watchedKeyFrame.offset);
+        for (Overlap overlap : overlaps) {
+            if (keyFrame.offset() >= overlap.entryPoint.offset()) {
+                overlap.remainingCountsByTrack.computeIfPresent(keyFrame.trackId(), (trackId, count) -> {
+                    int remainingCount = count == UNKNOWN_COUNT ? keyFrameCount : Math.min(count - 1, keyFrameCount);
+                    return remainingCount == 0 ? null : remainingCount;
+                });
             }
         }
-        lastTime = presentationTime;
-        boolean isReordered = presentationTime <= maxTime && ++reorderedFrameCount <= MAX_REORDERED_FRAME_COUNT;
-        if (!isReordered) {
-            maxTime = presentationTime;
-            reorderedFrameCount = 0;
-        }
-        boolean endsOverlap = false;
-        for (KeyFrame keyFrame : keyFrames) {
-            if (keyFrame.overlapEndOffset != UNKNOWN_OFFSET) {
-                continue;
-            }
-            if (isReordered && presentationTime < keyFrame.time) {
-                keyFrame.needsOverlap = true;
-                addLeadingFrame();
-            } else if (!isReordered && --keyFrame.remainingFrameCount == 0) {
-                keyFrame.overlapEndOffset = offset;
-                endsOverlap |= keyFrame.needsOverlap;
-            }
-        }
-        return endsOverlap;
-    }
-
-    private void addLeadingFrame() {
-        predictLeadingFrames();
-        listener.addLeadingFrame();
-    }
-
-    void predictLeadingFrames() {
-        hasLeadingFrames = true;
-    }
-
-    /** Declares that the last frame is a key frame, and that its entry point would be {@code offset}. */
-    void addKeyFrame(long offset, int recoveryFrameCount) {
-        maxTime = lastTime;
-        reorderedFrameCount = 0;
-        if (keyFrames.size() == MAX_KEY_FRAME_COUNT) {
-            keyFrames.removeFirst();
-        }
-        keyFrames.add(new KeyFrame(offset, lastTime, recoveryFrameCount));
-    }
-
-    /** An entry point without a call of {@link #addKeyFrame} is reported at once. */
-    void addEntryPoint(EntryPoint entryPoint) {
-        for (KeyFrame keyFrame : keyFrames) {
-            if (keyFrame.offset == entryPoint.offset()) {
-                keyFrame.entryPoint = entryPoint;
-                return;
-            }
-        }
-        keyFrames.removeIf(keyFrame -> keyFrame.offset < entryPoint.offset());
-        listener.addEntryPoint(entryPoint);
-    }
-
-    /** Reports the entry points that are due before the boundary advances from {@code boundary} to {@code nextBoundary}. */
-    void reportEntryPoints(long boundary, long nextBoundary) {
-        if (keyFrames.isEmpty()) {
-            return;
-        }
-        for (KeyFrame keyFrame : List.copyOf(keyFrames)) {
-            EntryPoint entryPoint = keyFrame.entryPoint;
-            if (entryPoint == null) {
-                if (keyFrame.offset < boundary) {
-                    keyFrames.remove(keyFrame);
-                }
-                continue;
-            }
-            // A boundary is never delayed, so the earlier key frames predict one whose next frame has not arrived.
-            boolean isIndependent = !keyFrame.needsOverlap
-                    && boundary <= keyFrame.offset
-                    && (keyFrame.overlapEndOffset != UNKNOWN_OFFSET
-                            || (nextBoundary > keyFrame.offset && !hasLeadingFrames));
-            if (isIndependent || nextBoundary >= keyFrame.overlapEndOffset) {
-                keyFrames.removeIf(earlier -> earlier.offset <= keyFrame.offset);
-                watchedKeyFrame = keyFrame;
-                watchedFrameCount = WATCHED_FRAME_COUNT;
-                listener.addEntryPoint(
-                        isIndependent
-                                ? entryPoint
-                                : new EntryPoint(keyFrame.offset, entryPoint.header(), false, nextBoundary, null));
-            }
+        if (overlaps.size() > MAX_ENTRY_POINT_COUNT) {
+            overlaps.getFirst().remainingCountsByTrack.clear();
         }
     }
 
-    /** Forgets the key frames, which the next bytes do not continue. */
-    void dropKeyFrames() {
-        keyFrames.clear();
-        watchedFrameCount = 0;
+    /** Returns the last entry point whose overlap has ended at {@code boundary}, or null, and forgets the earlier ones. */
+    @Nullable
+    EntryPoint takeEntryPoint(long boundary) {
+        EntryPoint result = null;
+        boolean isRequired = false;
+        while (overlaps.stream().anyMatch(overlap -> overlap.remainingCountsByTrack.isEmpty())) {
+            result = overlaps.removeFirst().entryPoint;
+            isRequired |= result.isRequired();
+        }
+        if (result == null) {
+            return null;
+        }
+        // With an overlap, the previous file needs all frames of the fragment.
+        boolean keepsReplacement = boundary == result.previousEndOffset();
+        return new EntryPoint(
+                result.position(), isRequired, boundary, keepsReplacement ? result.previousEndReplacement() : null);
+    }
+
+    /** Forgets the entry points, because the stream ends before their overlap does. */
+    void dropEntryPoints() {
+        overlaps.clear();
     }
 }

@@ -17,7 +17,7 @@ final class ScanResults {
     /** The key frames after the boundary that become entry points unless the next packet of another stream refutes them. */
     private final ArrayDeque<EntryPoint> unconfirmedKeyFrames = new ArrayDeque<>();
 
-    private final @Nullable OverlapFinder overlapFinder;
+    private final @Nullable LegacyOverlapFinder overlapFinder;
     private long boundary;
     private long lastStreamStartOffset;
     private int skippedKeyFrameCount;
@@ -27,7 +27,7 @@ final class ScanResults {
 
     ScanResults(@Nullable SplitListener listener) {
         this.listener = listener;
-        this.overlapFinder = listener != null && listener.allowsOverlap() ? new OverlapFinder(listener) : null;
+        this.overlapFinder = listener != null && listener.allowsOverlap() ? new LegacyOverlapFinder(listener) : null;
     }
 
     /** Without a listener, a parser need not keep headers or find key frames. */
@@ -65,7 +65,7 @@ final class ScanResults {
         return overlapFinder != null;
     }
 
-    /** See {@link OverlapFinder#addFrame}. */
+    /** See {@link LegacyOverlapFinder#addFrame}. */
     @CanIgnoreReturnValue
     boolean addVideoFrame(long offset, long presentationTime) {
         if (overlapFinder == null) {
@@ -89,7 +89,7 @@ final class ScanResults {
         }
     }
 
-    /** See {@link OverlapFinder#dropKeyFrames}. */
+    /** See {@link LegacyOverlapFinder#dropKeyFrames}. */
     void dropKeyFrames() {
         if (overlapFinder != null) {
             overlapFinder.dropKeyFrames();

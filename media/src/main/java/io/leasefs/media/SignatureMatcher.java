@@ -1,0 +1,191 @@
+package io.leasefs.media;
+
+import io.leasefs.media.matroska.MatroskaParser;
+import io.leasefs.media.matroska.MatroskaSignatures;
+import io.leasefs.media.mp4.FragmentedMp4Parser;
+import io.leasefs.media.mp4.Mp4Signatures;
+import io.leasefs.media.mpegts.PacketLayout;
+import io.leasefs.media.mpegts.TransportStreamParser;
+import io.leasefs.media.parser.ContainerParser;
+import io.leasefs.media.parser.Match;
+import io.leasefs.media.parser.ParserListener;
+import io.leasefs.media.scan.ContainerFormat;
+import io.leasefs.media.scan.InputFormat;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Recognizes the offsets at which a parser can start. The shorter a signature is, the fewer offsets it applies to. */
+final class SignatureMatcher {
+    /**
+     * @param needsNewParser whether the header of the previous stream is void
+     * @param layout that of MPEG-TS
+     */
+    record Signature(ContainerFormat format, boolean isStreamStart, boolean needsNewParser, PacketLayout layout) {
+        /** The bytes so far may begin a signature. */
+        static final Signature INCOMPLETE =
+                new Signature(ContainerFormat.UNSTRUCTURED, false, false, PacketLayout.PLAIN);
+
+        ContainerParser selectParser(@Nullable ContainerParser lastParser, ParserListener listener) {
+            if (lastParser != null
+                    && lastParser.getFormat() == format
+                    && !needsNewParser
+                    && !(lastParser instanceof TransportStreamParser packets && packets.getLayout() != layout)) {
+                return lastParser;
+            }
+            return switch (format) {
+                case FRAGMENTED_MP4 -> new FragmentedMp4Parser(listener);
+                case MATROSKA -> new MatroskaParser(listener);
+                case MPEG_TS, UNSTRUCTURED -> new TransportStreamParser(listener, layout);
+            };
+        }
+    }
+
+    private interface Test {
+        Match matchBytes(ByteBuffer bytes, int index);
+    }
+
+    private record Rule(Test test, Signature signature) {
+        Rule(Test test, ContainerFormat format, boolean isStreamStart, boolean needsNewParser) {
+            this(test, new Signature(format, isStreamStart, needsNewParser, PacketLayout.PLAIN));
+        }
+    }
+
+    private static final ContainerFormat MP4 = ContainerFormat.FRAGMENTED_MP4;
+    private static final ContainerFormat MATROSKA = ContainerFormat.MATROSKA;
+    private static final byte SYNC_BYTE = 0x47;
+
+    /** The distance from the start of an M2TS packet to its sync byte. */
+    private static final int MAX_SYNC_DISTANCE = 4;
+
+    /** These are too long to occur in frames by chance, so they apply at any offset. */
+    private static final List<Rule> STREAM_STARTS = List.of(
+            new Rule(Mp4Signatures::matchFileType, MP4, true, true),
+            new Rule(MatroskaSignatures::matchStreamStart, MATROSKA, true, true),
+            createPacketRule(PacketLayout.PLAIN, true),
+            createPacketRule(PacketLayout.DVB, true));
+
+    /** These apply outside a container. */
+    private static final List<Rule> PACKETS = List.of(
+            createPacketRule(PacketLayout.M2TS, true),
+            createPacketRule(PacketLayout.PLAIN, false),
+            createPacketRule(PacketLayout.DVB, false),
+            createPacketRule(PacketLayout.M2TS, false));
+
+    private static final Rule FRAGMENT =
+            new Rule((bytes, index) -> Mp4Signatures.matchBox(bytes, index, "moof"), MP4, false, false);
+    private static final Test MOVIE = (bytes, index) -> Mp4Signatures.matchBox(bytes, index, "moov");
+    private static final Rule CLUSTER = new Rule(MatroskaSignatures::matchCluster, MATROSKA, false, false);
+
+    /** These apply after invalid bytes in the same container, depending on whether its header is complete. */
+    private static final List<Rule> AFTER_MOVIE = List.of(FRAGMENT, new Rule(MOVIE, MP4, false, true));
+
+    private static final List<Rule> BEFORE_MOVIE = List.of(FRAGMENT, new Rule(MOVIE, MP4, false, false));
+    private static final List<Rule> AFTER_TRACKS = List.of(CLUSTER);
+    private static final List<Rule> BEFORE_TRACKS =
+            List.of(CLUSTER, new Rule(MatroskaSignatures::matchHeaderPart, MATROSKA, false, false));
+
+    private final InputFormat format;
+    private final long startOffset;
+
+    /** These apply at {@code startOffset} if no header is known. */
+    private final List<Rule> inputStarts = new ArrayList<>();
+
+    /** @param isContinuation whether the input starts at a boundary of a stream */
+    SignatureMatcher(InputFormat format, long startOffset, boolean isContinuation) {
+        this.format = format;
+        this.startOffset = startOffset;
+        inputStarts.add(new Rule(Mp4Signatures::matchTopLevelBox, MP4, true, true));
+        inputStarts.add(CLUSTER);
+        if (isContinuation) {
+            inputStarts.add(new Rule(MatroskaSignatures::matchBlock, MATROSKA, false, false));
+        }
+    }
+
+    boolean allowsContainer(ContainerFormat containerFormat) {
+        return format.allowsContainer(containerFormat);
+    }
+
+    /** Returns the first index from {@code firstIndex} on whose bytes do not rule out a signature, or the limit. */
+    int skipToCandidate(ByteBuffer window, int firstIndex, long windowOffset, boolean isInContainer) {
+        if (!isInContainer && windowOffset + firstIndex == startOffset) {
+            return firstIndex;
+        }
+        int lastIndex = window.limit() - MAX_SYNC_DISTANCE - 1;
+        int index = firstIndex;
+        for (; index <= lastIndex; index++) {
+            byte first = window.get(index);
+            byte fifth = window.get(index + MAX_SYNC_DISTANCE);
+            // A box has its type at the fifth byte. The long ids of Matroska start with the bits 0001.
+            if (first == SYNC_BYTE
+                    || (first == 0 && fifth >= 'a')
+                    || (isInContainer ? first == 0x1A : fifth == SYNC_BYTE || first >> 4 == 1)) {
+                break;
+            }
+        }
+        return index;
+    }
+
+    /** Returns null if no stream starts at {@code index}. */
+    static @Nullable Signature matchStreamStart(ByteBuffer bytes, int index, boolean hasInputEnded) {
+        return matchRules(STREAM_STARTS, bytes, index, hasInputEnded);
+    }
+
+    /** Returns null if parsing cannot start at {@code index}, which is the input's {@code offset}. */
+    @Nullable
+    Signature matchAnySignature(
+            ByteBuffer bytes, int index, long offset, @Nullable ContainerParser lastParser, boolean hasInputEnded) {
+        Signature signature = matchStreamStart(bytes, index, hasInputEnded);
+        if (signature == null) {
+            signature = matchRules(getRules(lastParser, offset), bytes, index, hasInputEnded);
+        }
+        return signature != null ? signature : matchRules(PACKETS, bytes, index, hasInputEnded);
+    }
+
+    /** Returns a parser for the header of a file, or null if that is empty or not of an allowed format. */
+    @Nullable
+    ContainerParser createHeaderParser(ByteBuffer header, ParserListener listener) {
+        if (!header.hasRemaining()) {
+            return null;
+        }
+        PacketLayout layout = PacketLayout.findHeaderLayout(header);
+        Signature signature =
+                layout != null ? createPacketRule(layout, true).signature : matchStreamStart(header, 0, true);
+        if (signature == null) {
+            signature = matchRules(BEFORE_MOVIE, header, 0, true);
+        }
+        return signature == null || !allowsContainer(signature.format) ? null : signature.selectParser(null, listener);
+    }
+
+    private List<Rule> getRules(@Nullable ContainerParser lastParser, long offset) {
+        if (lastParser instanceof FragmentedMp4Parser mp4) {
+            return mp4.hasMovie() ? AFTER_MOVIE : BEFORE_MOVIE;
+        }
+        if (lastParser instanceof MatroskaParser matroska) {
+            return matroska.hasTracks() ? AFTER_TRACKS : BEFORE_TRACKS;
+        }
+        return lastParser == null && offset == startOffset ? inputStarts : List.of();
+    }
+
+    /** An incomplete match hides the later rules, whose result could otherwise depend on the size of a read. */
+    private static @Nullable Signature matchRules(
+            List<Rule> rules, ByteBuffer bytes, int index, boolean hasInputEnded) {
+        for (Rule rule : rules) {
+            Match match = rule.test.matchBytes(bytes, index);
+            if (match == Match.YES) {
+                return rule.signature;
+            }
+            if (match == Match.NEEDS_MORE_BYTES && !hasInputEnded) {
+                return Signature.INCOMPLETE;
+            }
+        }
+        return null;
+    }
+
+    private static Rule createPacketRule(PacketLayout layout, boolean isTableStart) {
+        return new Rule(
+                isTableStart ? layout::matchTableStart : layout::matchPackets,
+                new Signature(ContainerFormat.MPEG_TS, isTableStart, false, layout));
+    }
+}
