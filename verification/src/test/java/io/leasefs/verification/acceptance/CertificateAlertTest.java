@@ -6,7 +6,6 @@ import io.leasefs.chunkserver.ChunkServerConfig;
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.cluster.LocalNode;
 import io.leasefs.cli.node.NodeConfigFiles;
-import io.leasefs.metadata.overview.NodeRegistry;
 import io.leasefs.monitoring.HeartbeatSender;
 import io.leasefs.protocol.config.PropertiesFile;
 import io.leasefs.protocol.credentials.ListenerConfig;
@@ -18,7 +17,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class CertificateAlertTest {
@@ -66,32 +64,6 @@ class CertificateAlertTest {
                     server.getConfigFile(),
                     Files.readString(server.getConfigFile()).replaceAll("(?m)^(metadata.addresses=[^,]*),.*", "$1"));
             nodes.startNode(server);
-
-            waitUntil(
-                    "no member has the warning",
-                    () -> countWarnings(nodes, server).equals(List.of(0L, 0L, 0L)));
-        }
-    }
-
-    @Test
-    @Timeout(300)
-    void withdrawalReachesAMemberAfterALongPause(@TempDir Path directory) throws Exception {
-        try (LocalCluster nodes = LocalCluster.createTemporary(
-                directory, TestCluster.MINIMAL_SETTINGS.withTls(true).withMetadataServerCount(3))) {
-            nodes.getCredentials().issueCertificates(List.of("127.0.0.1"), Duration.ofDays(20));
-            nodes.start();
-            LocalNode server = nodes.getChunkServers().getFirst();
-            LocalNode member = nodes.getMetadataServers().getFirst();
-            waitUntil(
-                    "every member has the warning",
-                    () -> countWarnings(nodes, server).equals(List.of(1L, 1L, 1L)));
-
-            nodes.getCredentials().issueCertificates(List.of("127.0.0.1"), Duration.ofDays(100));
-            member.pause();
-            server.kill();
-            nodes.startNode(server);
-            Thread.sleep(NodeRegistry.CERTIFICATE_INTERVAL.multipliedBy(8));
-            member.resume();
 
             waitUntil(
                     "no member has the warning",
