@@ -6,12 +6,14 @@ import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
 import io.leasefs.metadata.audit.FileAuditLog;
+import io.leasefs.metadata.config.BackupSettings;
 import io.leasefs.metadata.config.MetadataNodeConfig;
 import io.leasefs.metadata.image.ImageReader;
 import io.leasefs.metadata.overview.GatewayFile;
 import io.leasefs.metadata.overview.NodeRegistry;
 import io.leasefs.metadata.overview.OverviewCollector;
 import io.leasefs.metadata.raft.backup.BackupFile;
+import io.leasefs.metadata.raft.backup.BackupScheduler;
 import io.leasefs.metadata.raft.backup.GroupRestore;
 import io.leasefs.metadata.raft.consensus.RaftEditLog;
 import io.leasefs.metadata.raft.storage.MetadataDirectory;
@@ -136,6 +138,20 @@ public final class MetadataNode implements AutoCloseable {
                 listener.credentials().createClusterSecrets(),
                 auditLog);
         CompletableFuture.runAsync(server::start, loop).join();
+        BackupSettings backups = config.backups();
+        if (backups != null) {
+            var backupScheduler = new BackupScheduler(
+                    loop,
+                    task -> Thread.ofPlatform()
+                            .daemon()
+                            .name("scheduled-backup")
+                            .uncaughtExceptionHandler(exceptionHandler)
+                            .start(task),
+                    backups,
+                    config.clusterId(),
+                    server);
+            loop.execute(() -> server.startBackups(backupScheduler));
+        }
         overviewCollector = new OverviewCollector(config.clusterId(), loop, network, server);
         overviewCollector.startListening();
         nodeRegistry = server.getNodeRegistry();

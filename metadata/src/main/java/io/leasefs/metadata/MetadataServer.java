@@ -2,6 +2,7 @@ package io.leasefs.metadata;
 
 import com.google.protobuf.ByteString;
 import io.leasefs.metadata.access.AccessFilter;
+import io.leasefs.metadata.access.TokenConnectionLimit;
 import io.leasefs.metadata.audit.AuditLog;
 import io.leasefs.metadata.audit.Auditor;
 import io.leasefs.metadata.config.MetadataSettings;
@@ -16,6 +17,8 @@ import io.leasefs.metadata.namespace.StateSnapshot;
 import io.leasefs.metadata.overview.NodeRegistry;
 import io.leasefs.metadata.overview.OverviewCollector;
 import io.leasefs.metadata.overview.OverviewPager;
+import io.leasefs.metadata.raft.backup.BackupScheduler;
+import io.leasefs.metadata.raft.backup.BackupSource;
 import io.leasefs.metadata.report.LocationStore;
 import io.leasefs.metadata.report.ReportAcceptor;
 import io.leasefs.metadata.rpc.ClientConnection;
@@ -35,10 +38,10 @@ import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.LogPosition;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.ReadAudit;
-import io.leasefs.protocol.wire.ReadBackup;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
@@ -46,6 +49,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,7 +59,7 @@ import org.slf4j.LoggerFactory;
  * The logic of one metadata server, confined to one event loop. Every member applies the log and receives chunk
  * server reports; a {@link Leader} exists only while this member leads.
  */
-public final class MetadataServer implements LogStateMachine, OverviewCollector.Source {
+public final class MetadataServer implements LogStateMachine, OverviewCollector.Source, BackupSource {
     private static final Logger LOG = LoggerFactory.getLogger(MetadataServer.class);
     private static final Duration LOG_CONFIRMATION_TIMEOUT = Duration.ofSeconds(10);
 
@@ -74,6 +78,7 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
     private final MetadataSettings settings;
     private final AccessFilter accessFilter;
     private final AuditLog auditLog;
+    private final TokenConnectionLimit connectionLimit;
     private final Auditor auditor;
     private final Set<ClientConnection> refusedConnections = new LinkedHashSet<>();
     private final ReportAcceptor reportAcceptor =
@@ -82,6 +87,7 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
     private LocationStore locations = new LocationStore();
     private @Nullable StorageManager storage;
     private @Nullable Leader leader;
+    private @Nullable BackupScheduler backupScheduler;
     private long clientRequestCount;
 
     /** Any thread may construct the server. It first uses {@code editLog} after {@link #start}. */
@@ -94,6 +100,7 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
             ClusterSecrets secrets,
             AuditLog auditLog) {
         this.auditLog = auditLog;
+        this.connectionLimit = new TokenConnectionLimit(loop, network.getDescriptorLimit());
         this.auditor = new Auditor(auditLog, loop::getWallClockMillis);
         this.loop = loop;
         this.nodeRegistry = new NodeRegistry(loop);
@@ -102,7 +109,13 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
         this.editLog = editLog;
         this.settings = settings;
         this.accessFilter = new AccessFilter(
-                secrets, auditor, loop::getWallClockMillis, this::getState, this::confirmState, this::handleRequest);
+                secrets,
+                auditor,
+                connectionLimit,
+                loop::getWallClockMillis,
+                this::getState,
+                this::confirmState,
+                this::handleRequest);
     }
 
     /** Accepts clients and chunk servers. Must be called on the loop. */
@@ -111,12 +124,14 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
         network.listen(
                 Protocols.METADATA,
                 () -> loop,
-                connection -> new ClientConnection(
+                connection -> connectionLimit.trackConnection(
                         connection,
-                        editLog,
-                        refusedConnections,
-                        membershipAnnouncer,
-                        (request, callback) -> accessFilter.handleRequest(connection, request, callback)));
+                        new ClientConnection(
+                                connection,
+                                editLog,
+                                refusedConnections,
+                                membershipAnnouncer,
+                                (request, callback) -> accessFilter.handleRequest(connection, request, callback))));
         network.listen(Protocols.REPORT, () -> loop, reportAcceptor::acceptConnection);
     }
 
@@ -250,10 +265,9 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
         }
         Failure serviceRefusal = leader == null ? null : getStorage().findServiceRefusal();
         if (isStaleFollower() && !request.hasPing() && hasCreatedToken(request)) {
-            callback.accept(Responses.wrapFailure(LeaseFsException.createFailure(
-                    ErrorCode.NOT_LEADER,
-                    "this follower is behind the chunk servers, and may lack this token's revocation;"
-                            + " use the root token")));
+            callback.accept(createStaleTokenRefusal("this follower is behind the chunk servers"));
+        } else if (isServedByAnyServer(request) && !knowsLeader() && hasCreatedToken(request)) {
+            callback.accept(createStaleTokenRefusal("this server knows no leader"));
         } else if (request.hasGetStatus() && serviceRefusal != null && hasCreatedToken(request)) {
             // Until a quorum confirms the loss, the report may only mean that this leader has been deposed.
             callback.accept(
@@ -286,10 +300,9 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
             callback.accept(Responses.wrapFailure(
                     LeaseFsException.createFailure(ErrorCode.UNAVAILABLE, "%s", LOST_REVOCATION_MESSAGE)));
         } else if (request.getAdmin().hasReadBackup()) {
-            long deadlineNanos = loop.getNanoTime() + LOG_CONFIRMATION_TIMEOUT.toNanos();
-            loop.schedule(
-                    BACKUP_DELAY.toNanos(),
-                    () -> startBackup(request.getAdmin().getReadBackup(), deadlineNanos, callback));
+            freezeBackup(
+                    (_, image) -> editLog.startBackup(request.getAdmin().getReadBackup(), image, callback),
+                    failure -> callback.accept(Responses.wrapFailure(failure)));
         } else if (request.getAdmin().hasTransferLeadershipAddress()) {
             leader.runCommandOnce(
                     request.getCommandId(),
@@ -317,11 +330,23 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
         }
     }
 
-    /** Without a leader no state can be confirmed, and an administrator needs this server's status most. */
     private boolean isStaleFollower() {
-        return leader == null
-                && getStorage().isLogBehind()
-                && !editLog.getLeaderAddress().isEmpty();
+        return leader == null && getStorage().isLogBehind() && knowsLeader();
+    }
+
+    private boolean knowsLeader() {
+        return leader != null || !editLog.getLeaderAddress().isEmpty();
+    }
+
+    private static boolean isServedByAnyServer(MetadataRequest request) {
+        return request.hasGetStatus()
+                || request.getAdmin().hasReadAudit()
+                || request.getAdmin().hasForgetGatewayName();
+    }
+
+    private static MetadataResponse createStaleTokenRefusal(String reason) {
+        return Responses.wrapFailure(LeaseFsException.createFailure(
+                ErrorCode.NOT_LEADER, "%s, and may lack this token's revocation; use the root token", reason));
     }
 
     private boolean hasCreatedToken(MetadataRequest request) {
@@ -337,30 +362,46 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
                 .thenAcceptAsync(callback, loop);
     }
 
+    void startBackups(BackupScheduler scheduler) {
+        backupScheduler = scheduler;
+        scheduler.start();
+    }
+
+    @Override
+    public boolean isLeader() {
+        return leader != null;
+    }
+
+    @Override
+    public void freezeBackup(BiConsumer<LogPosition, FrozenImage> onImage, Consumer<Failure> onFailure) {
+        long deadlineNanos = loop.getNanoTime() + LOG_CONFIRMATION_TIMEOUT.toNanos();
+        loop.schedule(BACKUP_DELAY.toNanos(), () -> tryFreezeBackup(deadlineNanos, onImage, onFailure));
+    }
+
     /** Refuses an image that may lack acknowledged edits, because it could replace a complete backup. */
-    private void startBackup(ReadBackup request, long deadlineNanos, Consumer<MetadataResponse> callback) {
+    private void tryFreezeBackup(
+            long deadlineNanos, BiConsumer<LogPosition, FrozenImage> onImage, Consumer<Failure> onFailure) {
         Leader currentLeader = leader;
         if (currentLeader == null) {
-            callback.accept(Responses.NOT_LEADER);
+            onFailure.accept(Responses.NOT_LEADER.getFailure());
             return;
         }
         currentLeader.awaitReadBarrier(isConfirmed -> {
             if (!isConfirmed || !currentLeader.equals(leader)) {
-                callback.accept(Responses.NOT_LEADER);
+                onFailure.accept(Responses.NOT_LEADER.getFailure());
                 return;
             }
             Failure refusal = getStorage().findServiceRefusal();
             String backupRefusal = getStorage().getLeader().findBackupRefusal();
             if (refusal != null) {
-                callback.accept(Responses.wrapFailure(refusal));
+                onFailure.accept(refusal);
             } else if (backupRefusal == null) {
                 StateSnapshot snapshot = getStorage().getLeader().takeBackupSnapshot();
-                editLog.startBackup(request, output -> ImageWriter.writeImage(snapshot, output), callback);
+                onImage.accept(state.getAppliedPosition(), output -> ImageWriter.writeImage(snapshot, output));
             } else if (loop.getNanoTime() - deadlineNanos < 0) {
-                loop.schedule(BACKUP_RETRY_DELAY.toNanos(), () -> startBackup(request, deadlineNanos, callback));
+                loop.schedule(BACKUP_RETRY_DELAY.toNanos(), () -> tryFreezeBackup(deadlineNanos, onImage, onFailure));
             } else {
-                callback.accept(Responses.wrapFailure(
-                        LeaseFsException.createFailure(ErrorCode.UNAVAILABLE, "%s", backupRefusal)));
+                onFailure.accept(LeaseFsException.createFailure(ErrorCode.UNAVAILABLE, "%s", backupRefusal));
             }
         });
     }
@@ -392,6 +433,9 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
     public ClusterStatus describeCluster() {
         ClusterStatus.Builder status = describeServer();
         nodeRegistry.describeNodes(status);
+        if (backupScheduler != null) {
+            backupScheduler.describeBackups(status);
+        }
         if (leader != null) {
             status.setFileCount(state.getNamespace().getFileCount()
                             - state.getNamespace().getTrash().getFileCount())

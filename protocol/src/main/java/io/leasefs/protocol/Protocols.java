@@ -79,6 +79,11 @@ public final class Protocols {
 
     private Protocols() {}
 
+    /** Returns how many clients a metadata server accepts. Its other descriptors are for files, nodes and unauthenticated sockets. */
+    public static long getClientConnectionLimit(long descriptorLimit) {
+        return descriptorLimit / 16 * 13;
+    }
+
     /** Returns the refusal of a request that exceeds {@link #MAX_METADATA_REQUEST_BYTES}, or null. */
     public static @Nullable Failure findSizeFailure(MetadataRequest request) {
         return request.getSerializedSize() <= MAX_METADATA_REQUEST_BYTES

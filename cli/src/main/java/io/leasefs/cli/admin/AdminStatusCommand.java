@@ -9,6 +9,7 @@ import io.leasefs.cli.common.StandardOutput;
 import io.leasefs.metadata.overview.Diagnosis;
 import io.leasefs.protocol.wire.ChunkServerStatus;
 import io.leasefs.protocol.wire.ClusterStatus;
+import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Finding;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.MetadataServerStatus;
@@ -34,6 +35,11 @@ final class AdminStatusCommand extends ConnectedCommand {
     void runWithConnection(AdminConnection connection) throws IOException {
         GroupStatus group = connection.fetchGroupStatus();
         if (group.getStatuses().isEmpty()) {
+            if (group.responsesByAddress().values().stream()
+                    .anyMatch(response -> response.getFailure().getCode() == ErrorCode.NOT_LEADER)) {
+                throw new IOException(
+                        "there is no leader, so only the root token can read the status" + group.describeProblems());
+            }
             throw new IOException("no metadata server answered, so no file can be opened or closed; start a majority of"
                     + " them, or check the network and metadata.addresses" + group.describeProblems());
         }

@@ -3,7 +3,6 @@ package io.leasefs.cli.admin;
 import com.google.protobuf.ByteString;
 import io.leasefs.cli.common.PrivateFiles;
 import io.leasefs.metadata.raft.backup.BackupFile;
-import io.leasefs.protocol.io.DurableFiles;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.ReadBackup;
 import java.io.IOException;
@@ -29,13 +28,8 @@ final class BackupCommand extends ConnectedCommand {
         // Only its owner can read a temporary file, and the backup holds the cluster's keys.
         Path temporaryFile = Files.createTempFile(directory, ".backup-", ".tmp");
         temporaryFile.toFile().deleteOnExit();
-        try (OutputStream output = Files.newOutputStream(temporaryFile)) {
-            BackupFile.writeHeader(output, connection.getClusterId());
-            downloadImage(connection, output);
-        }
-        BackupFile.verifyBackup(temporaryFile, connection.getClusterId());
-        DurableFiles.syncPath(temporaryFile);
-        DurableFiles.renamePath(temporaryFile, targetFile);
+        BackupFile.writeBackup(
+                temporaryFile, targetFile, connection.getClusterId(), output -> downloadImage(connection, output));
     }
 
     private static void downloadImage(AdminConnection connection, OutputStream output) throws IOException {

@@ -11,6 +11,7 @@ import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.MemberOverview;
 import io.leasefs.protocol.wire.MetadataResponse;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -89,12 +90,21 @@ public record GroupStatus(Map<String, MetadataResponse> responsesByAddress) {
 
     /** Returns the lasting properties of the deployment that an operator must know. Unlike alerts they need no action. */
     List<String> listNotes() {
-        return findLeaderStatus()
+        var notes = new ArrayList<String>();
+        findLeaderStatus()
                 .or(() -> getStatuses().stream().findFirst())
                 .flatMap(status ->
                         MetadataNodeConfig.findGroupSizeNote(status.getServer().getMemberAddressesCount()))
-                .stream()
-                .toList();
+                .ifPresent(notes::add);
+        findLeaderStatus().map(ClusterStatus::getServer).ifPresent(leader -> {
+            if (leader.hasLastBackupMillis()) {
+                notes.add("The last scheduled backup is from %s."
+                        .formatted(Instant.ofEpochMilli(leader.getLastBackupMillis())));
+            } else if (!leader.getHasBackupDirectory()) {
+                notes.add("No backups are scheduled. Set backup.directory on the metadata servers.");
+            }
+        });
+        return notes;
     }
 
     /** Returns one line, preceded by a line break, for each server that did not answer and for each alert. */

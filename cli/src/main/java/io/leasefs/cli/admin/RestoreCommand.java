@@ -14,8 +14,9 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "restore",
-        description = "Fill the empty data directory of the stopped metadata server that --config describes from a"
-                + " backup. Run it on one server only. All later edits are lost.")
+        description =
+                "Fill the empty data directory of the stopped metadata server that --config describes from a"
+                        + " backup. Run it on one server only. All later edits are lost, so use it only if no metadata server has its disk.")
 final class RestoreCommand extends Subcommand {
     @Parameters(paramLabel = "FILE", description = "A file from `admin backup`.")
     Path file;

@@ -7,6 +7,7 @@ import io.leasefs.chunkserver.ChunkServerConfig;
 import io.leasefs.chunkserver.ChunkServerSettings;
 import io.leasefs.chunkserver.store.CompactionMode;
 import io.leasefs.chunkserver.store.StoreType;
+import io.leasefs.metadata.config.BackupSettings;
 import io.leasefs.metadata.config.MetadataNodeConfig;
 import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.config.TrashSettings;
@@ -18,6 +19,7 @@ import io.leasefs.protocol.credentials.NodeCredentials;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the configuration files of nodes. A relative directory is resolved against the file's directory. */
 public final class NodeConfigFiles {
@@ -36,6 +38,9 @@ public final class NodeConfigFiles {
     public static final String TRASH_PERIOD = "trash.period";
     private static final String TRASH_MAX_FILES = "trash.max.files";
     private static final String IMAGE_THRESHOLD = "image.threshold";
+    private static final String BACKUP_DIRECTORY = "backup.directory";
+    private static final String BACKUP_INTERVAL = "backup.interval";
+    private static final String BACKUP_DAYS = "backup.days";
     private static final String COMPACTION = "compaction";
     private static final String SCRUB_PERIOD = "scrub.period";
     private static final String SCRUB_RATE = "scrub.rate";
@@ -55,7 +60,10 @@ public final class NodeConfigFiles {
             PARTITION_HOLD_TIMEOUT,
             TRASH_PERIOD,
             TRASH_MAX_FILES,
-            IMAGE_THRESHOLD);
+            IMAGE_THRESHOLD,
+            BACKUP_DIRECTORY,
+            BACKUP_INTERVAL,
+            BACKUP_DAYS);
     public static final List<String> CHUNK_SERVER_KEYS = List.of(
             CLUSTER_ID,
             METADATA_ADDRESSES,
@@ -91,10 +99,26 @@ public final class NodeConfigFiles {
                     memberAddresses,
                     file.getValue(DATA_DIRECTORY, text -> resolveDirectory(file.getPath(), text)),
                     readMetadataSettings(file),
-                    file.getSize(IMAGE_THRESHOLD, MetadataNodeConfig.DEFAULT_IMAGE_THRESHOLD_BYTES));
+                    file.getSize(IMAGE_THRESHOLD, MetadataNodeConfig.DEFAULT_IMAGE_THRESHOLD_BYTES),
+                    readBackupSettings(file));
         } catch (IllegalArgumentException error) {
             throw file.createError(error);
         }
+    }
+
+    private static @Nullable BackupSettings readBackupSettings(PropertiesFile file) throws ConfigException {
+        if (file.hasKey(BACKUP_DIRECTORY)) {
+            return new BackupSettings(
+                    file.getValue(BACKUP_DIRECTORY, text -> resolveDirectory(file.getPath(), text)),
+                    file.getDuration(BACKUP_INTERVAL, BackupSettings.DEFAULT_INTERVAL),
+                    file.getInteger(BACKUP_DAYS, BackupSettings.DEFAULT_DAY_COUNT));
+        }
+        for (String key : List.of(BACKUP_INTERVAL, BACKUP_DAYS)) {
+            if (file.hasKey(key)) {
+                throw file.createError(key, "has no effect without " + BACKUP_DIRECTORY);
+            }
+        }
+        return null;
     }
 
     public static ChunkServerConfig readChunkServerConfig(PropertiesFile file) throws ConfigException {

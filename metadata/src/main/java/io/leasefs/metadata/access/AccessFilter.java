@@ -35,11 +35,13 @@ public final class AccessFilter {
     private final GrantSigner grantSigner;
     private final Delegations delegations;
     private final Auditor auditor;
+    private final TokenConnectionLimit connectionLimit;
 
     /** {@code stateConfirmer} calls back with a success once the state is known to hold every committed edit. */
     public AccessFilter(
             ClusterSecrets secrets,
             Auditor auditor,
+            TokenConnectionLimit connectionLimit,
             LongSupplier wallClock,
             Supplier<MetadataState> stateSupplier,
             Consumer<Consumer<MetadataResponse>> stateConfirmer,
@@ -50,6 +52,7 @@ public final class AccessFilter {
         this.authorizer = new Authorizer(secrets.rootTokenHash());
         this.grantSigner = secrets.grantSigner();
         this.auditor = auditor;
+        this.connectionLimit = connectionLimit;
         this.delegations = new Delegations(secrets, wallClock);
     }
 
@@ -58,8 +61,13 @@ public final class AccessFilter {
         if (request.hasPing()) {
             // A known token authenticates the connection even on a follower: during an election every client pings
             // every server, which exceeds the limit on unauthenticated sockets.
-            if (authorizer.findToken(stateSupplier.get(), request.getToken()) != null) {
-                connection.markAuthenticated();
+            TokenEntry token = authorizer.findToken(stateSupplier.get(), request.getToken());
+            Failure limitRefusal = token == null
+                    ? null
+                    : connectionLimit.admitConnection(connection, token.record().getName());
+            if (limitRefusal != null) {
+                callback.accept(Responses.wrapFailure(limitRefusal));
+                return;
             }
             // Only the leader knows every token, and a ping is how a client finds it.
             requestHandler.handleRequest(connection, request, callback);
@@ -89,7 +97,7 @@ public final class AccessFilter {
         });
     }
 
-    /** Forwards an authorized request and returns null, or returns the refusal. */
+    /** Forwards or answers the request and returns null, or returns a refusal that depends on the state. */
     private @Nullable Failure tryForwardRequest(
             Connection<?> connection, MetadataRequest request, Consumer<MetadataResponse> callback) {
         TokenEntry token;
@@ -97,7 +105,12 @@ public final class AccessFilter {
             token = Delegations.isDelegation(request.getToken())
                     ? delegations.authenticateRequest(stateSupplier.get(), request)
                     : authorizer.authenticateRequest(stateSupplier.get(), request);
-            connection.markAuthenticated();
+            Failure limitRefusal =
+                    connectionLimit.admitConnection(connection, token.record().getName());
+            if (limitRefusal != null) {
+                callback.accept(Responses.wrapFailure(limitRefusal));
+                return null;
+            }
             Authorizer.authorizeRequest(stateSupplier.get(), token, request);
         } catch (LeaseFsException | RuntimeException error) {
             return Responses.convertToFailure(error);
@@ -145,8 +158,11 @@ public final class AccessFilter {
             RedeemedAccess access = request.hasRedeemReadLink()
                     ? delegations.redeemLink(stateSupplier.get(), request.getRedeemReadLink())
                     : delegations.redeemS3Signature(stateSupplier.get(), request.getRedeemS3Signature());
-            connection.markAuthenticated();
-            return MetadataResponse.newBuilder().setRedeemedAccess(access).build();
+            // All signatures share the empty name, which no token has.
+            Failure limitRefusal = connectionLimit.admitConnection(connection, "");
+            return limitRefusal != null
+                    ? Responses.wrapFailure(limitRefusal)
+                    : MetadataResponse.newBuilder().setRedeemedAccess(access).build();
         });
     }
 

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The configuration of one metadata server process.
@@ -14,6 +15,7 @@ import java.util.Set;
  * @param address this member's {@code host:port}, spelled as in {@code memberAddresses}
  * @param memberAddresses every member of the group, this one included
  * @param imageThresholdBytes the log bytes after which this member writes a new image
+ * @param backups null if this member writes no scheduled backups
  */
 public record MetadataNodeConfig(
         String clusterId,
@@ -21,7 +23,8 @@ public record MetadataNodeConfig(
         List<String> memberAddresses,
         Path dataDirectory,
         MetadataSettings settings,
-        long imageThresholdBytes) {
+        long imageThresholdBytes,
+        @Nullable BackupSettings backups) {
     public static final long DEFAULT_IMAGE_THRESHOLD_BYTES = 128 << 20;
 
     public MetadataNodeConfig {
@@ -40,6 +43,10 @@ public record MetadataNodeConfig(
                 imageThresholdBytes >= 1 << 10 && imageThresholdBytes <= 64L << 30,
                 "image threshold must be between 1KiB and 64GiB, got %s bytes",
                 imageThresholdBytes);
+        checkArgument(
+                backups == null || !backups.directory().startsWith(dataDirectory),
+                "the backup directory must be outside the data directory %s",
+                dataDirectory);
     }
 
     public MetadataNodeConfig(
@@ -48,7 +55,7 @@ public record MetadataNodeConfig(
             List<String> memberAddresses,
             Path dataDirectory,
             MetadataSettings settings) {
-        this(clusterId, address, memberAddresses, dataDirectory, settings, DEFAULT_IMAGE_THRESHOLD_BYTES);
+        this(clusterId, address, memberAddresses, dataDirectory, settings, DEFAULT_IMAGE_THRESHOLD_BYTES, null);
     }
 
     /** Returns what an operator must know about a group of {@code memberCount} metadata servers, if anything. */

@@ -27,20 +27,30 @@ public final class ImageReader {
     private static final int MAX_PREALLOCATED_BYTES = 1 << 20;
 
     private final DataInputStream input;
+    private final boolean acceptsAnyVersion;
     private byte[] buffer = ByteArrays.EMPTY_ARRAY;
     private long blockCount;
     private int version;
 
-    private ImageReader(InputStream input) {
+    private ImageReader(InputStream input, boolean acceptsAnyVersion) {
+        this.acceptsAnyVersion = acceptsAnyVersion;
         this.input = new DataInputStream(input);
     }
 
-    /** Checks the framing and every checksum, without building the state. */
+    /** Checks the version, the framing and every checksum, without building the state. */
     public static void verifyImage(InputStream input) throws IOException {
-        var reader = new ImageReader(input);
+        new ImageReader(input, false).verifyBlocks();
+    }
+
+    /** Like {@link #verifyImage}, but accepts the versions of later releases, which have the same framing. */
+    public static void verifyChecksums(InputStream input) throws IOException {
+        new ImageReader(input, true).verifyBlocks();
+    }
+
+    private void verifyBlocks() throws IOException {
         int length;
         do {
-            length = reader.readIntoBuffer();
+            length = readIntoBuffer();
         } while (length > 0);
     }
 
@@ -55,7 +65,7 @@ public final class ImageReader {
      */
     public static MetadataState readImage(InputStream input, Executor workerPool, Consumer<FileInode> fileVisitor)
             throws IOException {
-        var reader = new ImageReader(input);
+        var reader = new ImageReader(input, false);
         try {
             var state =
                     new MetadataState(ImageBlock.parseFrom(reader.readBlock()).getHeader());
@@ -135,7 +145,7 @@ public final class ImageReader {
             throw new IOException(
                     "image has format version %d, but the header of version %d".formatted(version, headerVersion));
         }
-        if (!ImageFormat.READABLE_VERSIONS.contains(version)) {
+        if (!acceptsAnyVersion && !ImageFormat.READABLE_VERSIONS.contains(version)) {
             throw new UnsupportedFormatException("image has format version %d, expected one of %s"
                     .formatted(version, ImageFormat.READABLE_VERSIONS));
         }

@@ -72,6 +72,7 @@ public final class Diagnosis {
         findLeaderStatus().ifPresent(leader -> {
             checkChunkServers(leader.getStorage());
             checkChunks(leader.getStorage());
+            checkBackupDirectory(leader.getServer());
             leader.getRecordingProblemsList().forEach(this::addRecordingProblem);
         });
         checkGateways();
@@ -128,13 +129,7 @@ public final class Diagnosis {
         String remedy = "Start " + joinNames(silentAddresses) + ", or repair the network.";
         if (findLeaderStatus().isPresent()) {
             if (!silentAddresses.isEmpty()) {
-                addFinding(
-                        false,
-                        "metadata_server_unreachable",
-                        "These metadata servers do not answer: %s. %d of %d do, and a leader needs %d."
-                                .formatted(
-                                        joinNames(silentAddresses), answerCount, groupAddresses.size(), majorityCount),
-                        remedy + " `leasefs admin set-members` replaces a server that is lost.");
+                addUnreachableMembers(groupAddresses, silentAddresses, remedy);
             }
         } else if (answerCount < majorityCount) {
             addFinding(
@@ -143,7 +138,8 @@ public final class Diagnosis {
                     ("%d of %d metadata servers answer, and a leader needs %d. No file can be opened or closed, and"
                                     + " recordings stop when their reserved chunks are full.")
                             .formatted(answerCount, groupAddresses.size(), majorityCount),
-                    remedy + " If their disks are destroyed, see `leasefs admin restore --help`.");
+                    remedy
+                            + " Start one whose disk is destroyed with `--format`, and follow the alerts. Do not restore a backup while any server has its disk.");
         } else if (members.size() >= groupAddresses.size()) {
             addFinding(
                     true,
@@ -151,6 +147,45 @@ public final class Diagnosis {
                     "A majority of the metadata servers answers, and none of them leads.",
                     "An election takes about a second. If this lasts, follow the other alerts, start any stopped"
                             + " metadata server, and check the network between them.");
+        }
+    }
+
+    private void addUnreachableMembers(List<String> groupAddresses, List<String> silentAddresses, String remedy) {
+        List<String> answeringAddresses = groupAddresses.stream()
+                .filter(address -> !silentAddresses.contains(address))
+                .toList();
+        int majorityCount = groupAddresses.size() / 2 + 1;
+        // The vote gate of a restarted member needs this many others that have not restarted, or else all members.
+        int requiredPeerCount = Math.ceilDiv(groupAddresses.size(), 2);
+        String removal = answeringAddresses.size() < majorityCount
+                ? ""
+                : " Until then, `leasefs admin set-members %s` makes a restart safe."
+                        .formatted(String.join(" ", answeringAddresses));
+        addFinding(
+                false,
+                "metadata_server_unreachable",
+                "These metadata servers do not answer: %s. %d of %d do, and a leader needs %d. A restart is unsafe: if %s, there is no leader until all members are back."
+                        .formatted(
+                                joinNames(silentAddresses),
+                                answeringAddresses.size(),
+                                groupAddresses.size(),
+                                majorityCount,
+                                answeringAddresses.size() > requiredPeerCount
+                                        ? "two more restart together"
+                                        : "one more restarts"),
+                remedy + " Start one whose disk is destroyed with `--format`." + removal);
+    }
+
+    /** A leader reports on its own backups, but cannot know that it should have a directory for them. */
+    private void checkBackupDirectory(MetadataServerStatus leader) {
+        if (!leader.getHasBackupDirectory()
+                && streamStatuses().anyMatch(status -> status.getServer().getHasBackupDirectory())) {
+            addFinding(
+                    false,
+                    "backup_overdue",
+                    "No backup is written, because the leader %s has no backup.directory, unlike another member."
+                            .formatted(leader.getAddress()),
+                    "Set backup.directory on every metadata server.");
         }
     }
 

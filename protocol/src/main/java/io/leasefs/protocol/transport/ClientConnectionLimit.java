@@ -7,6 +7,7 @@ import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.Status;
+import io.leasefs.protocol.Protocols;
 import java.util.concurrent.Semaphore;
 
 /**
@@ -18,10 +19,9 @@ final class ClientConnectionLimit implements ServerCallHandler<byte[], byte[]> {
     private final int maxCount;
     private final Semaphore permits;
 
-    /** Leaves a quarter of the descriptors to files, other nodes and unauthenticated sockets. */
     ClientConnectionLimit(ServerCallHandler<byte[], byte[]> handler) {
         this.handler = handler;
-        maxCount = Ints.saturatedCast(FileDescriptors.getLimit() / 4 * 3);
+        maxCount = Ints.saturatedCast(Protocols.getClientConnectionLimit(FileDescriptors.getLimit()));
         permits = new Semaphore(maxCount);
     }
 

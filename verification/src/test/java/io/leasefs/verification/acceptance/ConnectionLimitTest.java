@@ -18,7 +18,6 @@ import io.leasefs.protocol.security.Permission;
 import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.transport.EventLoopPool;
 import io.leasefs.protocol.transport.SocketNetwork;
-import io.leasefs.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -64,7 +63,6 @@ class ConnectionLimitTest {
     }
 
     @Test
-    @ExpectedFailure("one token can use up the client connections of a metadata server")
     void admitsAnotherTokenAfterOneHasOpenedAllConnections(@TempDir Path directory) throws IOException {
         try (var resources = Closer.create()) {
             ClientConfig config = startMetadataServer(directory, resources);
@@ -79,6 +77,13 @@ class ConnectionLimitTest {
                 new AsyncClient(loops.getLoops(), network, config.withToken(token))
                         .getStatus("/")
                         .join();
+            }
+
+            // More attempts than the reserve has connections.
+            for (int index = 0; index < CONNECTION_LIMIT / 10; index++) {
+                assertThatThrownBy(new AsyncClient(loops.getLoops(), network, config.withToken(token))
+                                .getServerStatus(config.metadataAddresses().getFirst())::join)
+                        .hasMessageContaining("client connections");
             }
 
             assertThat(new AsyncClient(loops.getLoops(), network, config)
