@@ -75,6 +75,7 @@ describes the code of its time, and some of the commits that it names are not in
 - [leader-replacement](leader-replacement.md): replacing a silent or slow leader
 - [vote-gate](vote-gate.md): members that return with an old or empty disk
 - [membership](membership.md): membership changes, leadership transfer and rolling restarts
+- [scheduled-backups](scheduled-backups.md): who writes them, and a retention that an old log cannot defeat
 - [backup-and-restore](backup-and-restore.md): a restore that reuses no id and deletes no newer replica
 
 ## Access and retention

@@ -50,3 +50,25 @@ servers on 16 cores, with a disk that other work shared. No stream failed, and a
 | decommission | 48 ms |
 | rebalance | 18 ms |
 | restart of all 11 nodes in turn | 108 ms |
+
+## A restart while a member is down
+
+A restarted member cannot prove that its disk is current, so with one of three down, a restart of a second leaves no leader.
+
+| Option | Verdict |
+|---|---|
+| Chunk servers as witnesses of the log position | If they learn it after the commit, a disk that was copied in between passes. If before, they are Raft members |
+| The leader removes a silent member by itself | A timeout would then decide that the returning third no longer counts, and that each of two servers is essential |
+| **The status names the `set-members` command, and the operator runs it** | Chosen. The gate needed no change: in a group of two every commit is on both, so either can confirm the other |
+
+This ends the rule that a group never has an even size. The files still list 1, 3 or 5 servers, so nobody deploys two, and `members_differ` prints the command that adds the member again.
+A first version of that remedy always named the configured list. On a restored server, whose file lists only itself, it would have advised a shrink to one.
+
+Groups of three and five each restarted all remaining members with a current, an old and an empty disk, and kept every acknowledged entry. A removed member and an old disk,
+which both still name the group of three, elect nobody (`MembershipTest`).
+
+## One survivor
+
+The manual used to prescribe a restore once a majority had lost its disks, which discards the survivor's newer log. An override on an empty server keeps that log, because the empty
+server has taken the survivor's position as its floor. That holds only after it has heard from the survivor, hence the manual's wait for an alert without "no response".
+A group of five needs two overrides. `MetadataServerLossTest` runs the steps with a current survivor, and with one that lacks an edit, which ends in `metadata_loss`.

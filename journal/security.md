@@ -88,3 +88,10 @@ in plaintext and 2.27 with TLS. The cipher on both ends explains 0.67 of the dif
 `sendfile` and the copies around the TLS engine; [tls-cpu.md](tls-cpu.md) has a later profile. Kernel TLS could restore `sendfile`, and was not tried.
 
 With TLS, a cached response occupies memory as ciphertext, so it stays charged to the read budget until it is sent.
+
+## Connections per token
+
+One token could take all client connections of a metadata server. A fixed share per token would break the common deployment in which all recorders have one token. So a token
+may still fill three quarters of the descriptors, and a further sixteenth admits a token only while it holds fewer connections than are free, as for sessions.
+The transport does not know tokens, so the check is at the first authenticated request. A refused connection is closed after 100 ms: left to the 10 s of an unauthenticated one,
+a retrying client would fill the reserve with them, and an immediate close would cut off the other tokens of a gateway's connection.

@@ -33,5 +33,5 @@ busy directory, or one that suspends the flushes of all its files, which would l
 
 **Tests.** In `ReplacedFileTest`: `pageWithClosedFileIncludesFileCreatedBeforeTheClose`, `pageMarksLengthThatChangesWhileItsNamesAreRead`,
 `statusNeverShowsCloseThatFollowedRename` and `readerNeverShowsCloseThatFollowedRename`. `MountRaceTest.lookupConfirmsNameAfterResolvingOpenFile`.
-`ResolvedListingTest`, with the expected failure `lengthMatchesNamesOfPageThatChangesInEveryRound`.
+`ResolvedListingTest`, in which `pageThatChangesInEveryRoundHasLengthFromTheCall` asserts the documented limit.
 `FileSystemTest.listingWithResolvedLengthIncludesEntryCreatedBeforeIt` and `S3Test.listingWithResolvedLengthIncludesKeyCreatedBeforeIt`.

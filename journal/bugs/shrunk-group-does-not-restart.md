@@ -1,4 +1,4 @@
-# A group that has shrunk to one server does not restart with its old configuration (open)
+# A group that has shrunk to one server does not restart with its old configuration
 
 Found by the black-box runs. The server exits with a message that names the remedy: list only that server in `metadata.addresses`.
 
@@ -6,7 +6,9 @@ Found by the black-box runs. The server exits with a message that names the reme
 again and acknowledges edits, A's directory is replaced by the copy, and B and C are cut off from A. A has the same directory, the same configuration and no answer from a peer in both.
 If it leads in the first, it leads beside B and C in the second, although only one of three disks was lost. The changed configuration is the only input that is outside the directory.
 
-**Considered.** A marker that the shrink writes is in the copy too. Probing the configured peers helps only while the removed servers still run. Refusing the shrink until the server
-has restarted with the new list only moves the same step, and adds a restart.
+**Considered.** A marker that the shrink writes is in the copy too. Probing the configured peers helps only while the removed servers still run.
 
-**Test.** `MembershipTest.soleMemberRestartsWithItsOldConfiguration` is expected to fail.
+**Fix.** `set-members` refuses a shrink to one server until that server has restarted with only itself in its configuration. It is the same step and one more restart, but
+the operator now meets it while the group works, instead of at the next outage.
+
+**Test.** `MembershipTest.shrinksToOneMemberOnlyIfThatMemberCanRestart`.

@@ -11,3 +11,7 @@ interval skipped the drain and the last heartbeat. Chunk servers and metadata se
 **Cost.** Such a stop takes as long as the rest of the start, and at most 30 s more.
 
 **Test.** `OutagePageTest.gatewayThatStopsDuringItsStartIsNotListed`.
+
+**Before the storage is open** a signal still gave 143, for about the first second. The hook is now installed at the first line of `main`, and ends the process with 0 until the node
+has something to close. Only the launcher knows the subcommand that early, so it passes a property; `--format-only` does not get it, because an interrupted format is no success.
+The JVM's own start is not covered: ignoring SIGTERM until then would lose the signal. The systemd unit accepts 143.

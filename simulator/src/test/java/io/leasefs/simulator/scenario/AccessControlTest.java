@@ -424,6 +424,30 @@ final class AccessControlTest extends ScenarioFixture {
                 .isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"get_status {}", "admin { read_audit {} }", "admin { forget_gateway_name: 'a' }"})
+    void serverWithoutLeaderAcceptsOnlyRootToken(String request) throws IOException {
+        Token revokedToken = createToken("revoked", "/", Permission.ADMIN);
+        runForSeconds(1);
+        SimulatedMetadataServer follower = getFollower();
+        follower.getLogMember().setApplyStalled(true);
+        cluster.getChunkServers().forEach(SimulatedNode::crashProcess);
+        cluster.waitForResult(client.getAsyncClient().revokeToken("revoked"));
+        cluster.getMetadataServers().stream()
+                .filter(server -> !server.equals(follower))
+                .forEach(SimulatedNode::crashProcess);
+        runForSeconds(5);
+        var connection = new DirectConnection(cluster, follower);
+
+        assertThat(cluster.waitForResult(connection.sendRequest(revokedToken, parseRequest(request)))
+                        .getFailure()
+                        .getMessage())
+                .contains("knows no leader", "use the root token");
+        assertThat(cluster.waitForResult(connection.sendRequest(parseRequest(request)))
+                        .hasFailure())
+                .isFalse();
+    }
+
     @Test
     void onlyRootTokenOverridesVoteGate() throws IOException {
         String request = "admin { override_vote_gate {} }";

@@ -2,7 +2,6 @@ package io.leasefs.metadata.raft.consensus;
 
 import static io.leasefs.metadata.raft.consensus.TestGroup.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.google.protobuf.Message;
@@ -10,7 +9,6 @@ import io.leasefs.metadata.wire.LogState;
 import io.leasefs.metadata.wire.ProbeRequest;
 import io.leasefs.protocol.io.DurableFiles;
 import io.leasefs.protocol.wire.Alert;
-import io.leasefs.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -169,27 +167,23 @@ class RolledBackMemberTest {
         }
     }
 
-    @Test
-    @ExpectedFailure("a restarted majority cannot prove that its disks are current")
-    void restartedMajorityOfThreeElectsWithoutTheThird() throws IOException {
-        assertRestartedMajorityElects(3);
-    }
-
-    @Test
-    @ExpectedFailure("a restarted majority cannot prove that its disks are current")
-    void restartedMajorityOfFiveElectsWithoutTheFifth() throws IOException {
-        assertRestartedMajorityElects(5);
-    }
-
-    private void assertRestartedMajorityElects(int memberCount) throws IOException {
+    /** The restarted members cannot prove that their disks are current. {@code MembershipTest} removes the stopped one first. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void restartedMajorityWaitsForTheStoppedMember(int memberCount) throws IOException {
         try (var group = new TestGroup(directory, memberCount, TestGroup.NO_IMAGES)) {
-            try {
-                restartAllButLastMember(group);
-            } catch (AssertionError error) {
-                throw new IllegalStateException("the set-up failed, which is not the expected failure", error);
-            }
+            restartAllButLastMember(group);
 
-            assertThatThrownBy(group::assertNoElection).hasMessageContaining("leaders");
+            group.assertNoElection();
+            assertThat(group.members
+                            .getFirst()
+                            .findAlert("vote_gate_closed")
+                            .orElseThrow()
+                            .getCause())
+                    .contains(group.members.getLast().address);
+
+            group.members.getLast().start();
+            group.assertAcknowledgedEntriesEverywhere();
         }
     }
 
