@@ -179,7 +179,6 @@ public final class ChunkServer {
                 .setEndpoint(endpoint)
                 .setName(config.name())
                 .setFailureDomain(config.failureDomain())
-                .setKeepsDuplicates(true)
                 .build();
         var commandProcessor =
                 new CommandProcessor(loop, volumes, replicaManager, copier, scrubber, pipelineService, grants);

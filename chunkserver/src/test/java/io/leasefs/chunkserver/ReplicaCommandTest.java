@@ -12,7 +12,8 @@ import io.leasefs.chunkserver.ChunkServerFixture.Server;
 import io.leasefs.chunkserver.ChunkServerFixture.Writer;
 import io.leasefs.chunkserver.ScriptedMetadataServer.ReportStream;
 import io.leasefs.protocol.ChunkId;
-import io.leasefs.protocol.ChunkVersions;
+import io.leasefs.protocol.ChunkVersion;
+import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.CopyReplica;
 import io.leasefs.protocol.wire.CopyResult;
 import io.leasefs.protocol.wire.CopySource;
@@ -29,7 +30,6 @@ import io.leasefs.protocol.wire.SealReplica;
 import io.leasefs.protocol.wire.VerifyReplica;
 import io.leasefs.testkit.SimulatedDisk;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -55,18 +55,37 @@ final class ReplicaCommandTest {
                 .isFalse();
     }
 
-    /** A result repeats the probe offsets, which here make it as large as the extents of a heavily damaged replica do. */
+    /** Every second packet is damaged, so each result lists 20,000 extents. */
     @Test
     void splitsLargeFenceResultsIntoSeveralMessages() {
-        int fenceCount = 3;
-        var reports = fixture.head.getReports();
-        for (int chunkIndex = 0; chunkIndex < fenceCount; chunkIndex++) {
-            FenceReplica.Builder fence = FenceReplica.newBuilder()
-                    .setFileId(FILE_ID)
-                    .setChunkIndex(chunkIndex)
-                    .addAllProbeOffsets(Collections.nCopies(200_000, Long.MAX_VALUE));
-            reports.sendCommand(TERM, ReportCommand.newBuilder().addFences(fence));
+        int packetCount = 40_000;
+        int fenceCount = 20;
+        var writer = fixture.openWriter(fixture.describeCreate(0));
+        for (int offset = 0; offset < packetCount; offset++) {
+            writer.sendPacket(offset, 1, true);
         }
+        fixture.waitUntil(() -> writer.acknowledged.getFlushPoint() == packetCount);
+        for (SimulatedDisk disk : fixture.head.disks) {
+            for (String path : fixture.head.listReplicaPaths(disk)) {
+                int packetBytes = disk.readFile(path).length / packetCount;
+                for (int index = 1; index < packetCount; index += 2) {
+                    disk.flipBit(path, index * packetBytes - 1);
+                }
+            }
+        }
+        int resultBytes = fixture.head.fenceReplica(0, PIPELINE_ID, fenceCount).getSerializedSize();
+        assertThat(resultBytes * fenceCount).isGreaterThan(Protocols.MAX_MESSAGE_BYTES);
+
+        var reports = fixture.head.getReports();
+        reports.fenceResults.clear();
+        ReportCommand.Builder command = ReportCommand.newBuilder();
+        for (int version = 0; version < fenceCount; version++) {
+            command.addFences(FenceReplica.newBuilder()
+                    .setFileId(FILE_ID)
+                    .setPipelineId(PIPELINE_ID)
+                    .setVersion(version));
+        }
+        reports.sendCommand(TERM, command);
 
         fixture.waitUntil(() -> reports.fenceResults.size() == fenceCount);
     }
@@ -264,7 +283,7 @@ final class ReplicaCommandTest {
     @Test
     void fenceOfDeletedFileDoesNotOutrankSealedReplica() {
         fixture.writeChunk(0, 1000);
-        fixture.head.fenceReplica(0, PIPELINE_ID, ChunkVersions.DELETED_FILE_VERSION);
+        fixture.head.fenceReplica(0, PIPELINE_ID, ChunkVersion.DELETED_FILE.value());
         assertThat(copyReplica(fixture.head, createCopy(0, 1000, fixture.tail)).hasFailure())
                 .isFalse();
 

@@ -99,7 +99,7 @@ final class ScriptedMetadataServer {
                 case FENCE_RESULTS ->
                     fenceResults.addAll(message.getFenceResults().getResultsList());
                 case COPY_RESULT -> copyResults.add(message.getCopyResult());
-                case BODY_NOT_SET -> throw new AssertionError("a report message has no body");
+                case SCAN_RESULT, BODY_NOT_SET -> throw new AssertionError("unexpected report message " + message);
             }
         }
 

@@ -11,7 +11,7 @@ import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.LogEntry;
 import io.leasefs.protocol.ChunkId;
-import io.leasefs.protocol.ChunkVersions;
+import io.leasefs.protocol.ChunkVersion;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.report.SliceWriter;
 import io.leasefs.protocol.runtime.Connection;
@@ -40,6 +40,9 @@ import io.leasefs.protocol.wire.ReplicaReport;
 import io.leasefs.protocol.wire.ReplicaState;
 import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.ReportMessage;
+import io.leasefs.protocol.wire.ScanReplicas;
+import io.leasefs.protocol.wire.ScanResult;
+import io.leasefs.protocol.wire.ScannedReplica;
 import io.leasefs.protocol.wire.SealChunks;
 import io.leasefs.protocol.wire.ServerEndpoint;
 import io.leasefs.protocol.wire.ServerHeartbeat;
@@ -346,7 +349,8 @@ class MetadataLossTest {
         createFileWithReissuedId();
         deleteFile();
         acceptLossWithReplica(1);
-        replicaVersion = (long) state.getIdAllocator().getGeneration() << ChunkVersions.GENERATION_SHIFT;
+        replicaVersion =
+                ChunkVersion.getFirst(state.getIdAllocator().getGeneration()).value();
 
         reportReplica(ReplicaState.UNSEALED);
         runTicks();
@@ -357,6 +361,7 @@ class MetadataLossTest {
     private void assertReplicaIsKeptUntilCommand() {
         assertThat(getStatus().getStorage().getIsViewComplete()).isTrue();
         assertThat(getStatus().getStorage().getUnknownReplicaCount()).isOne();
+        runAdminCommand(AdminRequest.newBuilder().setSkipAbsentSalvageServers(Empty.getDefaultInstance()));
         assertThat(listDeletes()).isEmpty();
 
         runAdminCommand(AdminRequest.newBuilder().setDeleteUnknownReplicas(Empty.getDefaultInstance()));
@@ -615,6 +620,12 @@ class MetadataLossTest {
             }
             if (command.getSealsCount() > 0 && hasReplica) {
                 reportReplica(ReplicaState.SEALED);
+            }
+            for (ScanReplicas scan : command.getScansList()) {
+                sendMessage(ReportMessage.newBuilder()
+                        .setScanResult(ScanResult.newBuilder()
+                                .setScanId(scan.getScanId())
+                                .addReplicas(ScannedReplica.newBuilder().setVersion(replicaVersion))));
             }
             if (command.getPullSliceCount() > 0 && !isReportWithheld) {
                 var slice = new SliceWriter();

@@ -4,7 +4,7 @@ import static io.leasefs.testkit.InvariantViolation.checkInvariant;
 
 import io.leasefs.chunkserver.store.PacketSequence;
 import io.leasefs.protocol.ChunkId;
-import io.leasefs.protocol.ChunkVersions;
+import io.leasefs.protocol.ChunkVersion;
 import io.leasefs.protocol.wire.DeleteReplica;
 import io.leasefs.protocol.wire.PipelineRequest;
 import io.leasefs.protocol.wire.PipelineResponse;
@@ -189,7 +189,7 @@ final class ReplicaDurabilityChecker {
     /** After a load, a replica with the fence of a deleted file ranks below the empty one of an earlier creation attempt. */
     private static boolean hasDuplicateOfDeletedFile(ReplicaReport report, Progress acknowledged) {
         return report.getDuplicates().getReplicasList().stream()
-                .anyMatch(duplicate -> duplicate.getVersion() == ChunkVersions.DELETED_FILE_VERSION
+                .anyMatch(duplicate -> duplicate.getVersion() == ChunkVersion.DELETED_FILE.value()
                         && PacketSequence.includesProgress(duplicate.getDurable(), acknowledged));
     }
 

@@ -10,7 +10,7 @@ import io.leasefs.chunkserver.store.StoredReplica;
 import io.leasefs.chunkserver.store.UnsealedReplica;
 import io.leasefs.chunkserver.volume.VolumeSet;
 import io.leasefs.protocol.ChunkId;
-import io.leasefs.protocol.ChunkVersions;
+import io.leasefs.protocol.ChunkVersion;
 import io.leasefs.protocol.PipelineIds;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
@@ -18,7 +18,6 @@ import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.runtime.Network;
 import io.leasefs.protocol.runtime.SharedByteBudget;
 import io.leasefs.protocol.wire.ErrorCode;
-import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ReadRequest;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
@@ -26,7 +25,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The accepting side of {@code Protocols.READ}. Thread-safe. It uses the server's loop only to report damage. */
@@ -108,33 +106,6 @@ public final class ReadService {
         return result;
     }
 
-    /** Starts a disk task for a request with {@code is_extent_query}, whose result arrives on {@code loop}. */
-    CompletableFuture<Progress> startExtentQuery(EventLoop loop, ReadRequest request) {
-        var chunkId = new ChunkId(request.getFileId(), request.getChunkIndex());
-        List<StoredReplica> replicas = Stream.concat(
-                        Stream.ofNullable(table.findReplica(chunkId)), table.listDuplicates(chunkId).stream())
-                .filter(replica -> matchesRequest(replica, request))
-                .toList();
-        StoredReplica replica =
-                replicas.stream().filter(ReadService::isUndamaged).findFirst().orElse(null);
-        if (replica == null) {
-            return replicas.isEmpty()
-                    ? CompletableFuture.failedFuture(createUnavailable(request))
-                    : CompletableFuture.completedFuture(Progress.getDefaultInstance());
-        }
-        return DiskTasks.submitTask(
-                        volumes.getVolume(replica).getScheduler().getReadExecutor(replica), loop, replica::readExtent)
-                .exceptionallyCompose(error -> CompletableFuture.failedFuture(
-                        handleError(replica, request, DiskTasks.unwrapIoException(error))));
-    }
-
-    private static boolean isUndamaged(StoredReplica replica) {
-        return switch (replica) {
-            case SealedReplica sealed -> !sealed.isCorrupt();
-            case UnsealedReplica unsealed -> unsealed.getDamage() == null;
-        };
-    }
-
     private CompletableFuture<ByteBuf> readReplica(EventLoop loop, StoredReplica replica, ReadRequest request) {
         return diskReads
                 .submitRead(loop, volumes.getVolume(replica), replica, request)
@@ -168,11 +139,11 @@ public final class ReadService {
         }
         return switch (replica) {
             case SealedReplica _ ->
-                ChunkVersions.getGeneration(replica.getVersion())
+                replica.getChunkVersion().getGeneration()
                                 == (request.getVersion() == 0
                                         ? request.getGrant().getGeneration()
-                                        : ChunkVersions.getGeneration(request.getVersion()))
-                        && !ChunkVersions.areOfDifferentLeases(replica.getVersion(), request.getVersion());
+                                        : ChunkVersion.of(request.getVersion()).getGeneration())
+                        && !replica.getChunkVersion().isOfOtherLease(ChunkVersion.of(request.getVersion()));
             case UnsealedReplica unsealed -> unsealed.getHeader().pipelineId() == request.getPipelineId();
         };
     }

@@ -115,10 +115,7 @@ final class ReadSession implements ConnectionListener<ReadRequest> {
             connection.markAuthenticated();
             registration = service.readers.registerConnection(loop, this::close);
         }
-        if (request.getIsExtentQuery()) {
-            startExtentQuery(request, response);
-            return;
-        }
+
         // A response holds whole packets, so it may exceed the range at both ends.
         long chargedBytes =
                 Math.clamp(request.getLength(), 0, Protocols.MAX_READ_BYTES) + 2L * Packets.MAX_PAYLOAD_BYTES;
@@ -152,21 +149,6 @@ final class ReadSession implements ConnectionListener<ReadRequest> {
             releaseCharge(chargedBytes);
             sendFailure(response, e);
         }
-    }
-
-    private void startExtentQuery(ReadRequest request, ReadResponse.Builder response) {
-        runningCount++;
-        DiskTasks.handleResult(
-                loop,
-                service.startExtentQuery(loop, request),
-                extent -> {
-                    connection.send(response.setExtent(extent).build());
-                    finishRead();
-                },
-                error -> {
-                    sendFailure(response, error);
-                    finishRead();
-                });
     }
 
     /** Only the kernel may read a mapping, so a connection that encrypts gets a copy of the cached packets. */

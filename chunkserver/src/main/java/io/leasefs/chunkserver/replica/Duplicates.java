@@ -3,8 +3,6 @@ package io.leasefs.chunkserver.replica;
 import io.leasefs.chunkserver.store.SealedReplica;
 import io.leasefs.chunkserver.store.StoredReplica;
 import io.leasefs.chunkserver.store.UnsealedReplica;
-import io.leasefs.protocol.ChunkVersions;
-import io.leasefs.protocol.PipelineIds;
 import io.leasefs.protocol.wire.FenceReplica;
 import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ReplicaDamage;
@@ -22,7 +20,9 @@ import java.util.Comparator;
 final class Duplicates {
     /** Among loaded replicas, the greatest in this order becomes the primary. A later generation may reuse a chunk's index. */
     static final Comparator<StoredReplica> PREFERENCE = Comparator.<StoredReplica>comparingInt(
-                    replica -> isOfDeletedFile(replica) ? -1 : getGeneration(replica))
+                    replica -> replica.getChunkVersion().isOfDeletedFile()
+                            ? -1
+                            : replica.getChunkVersion().getGeneration())
             .thenComparingInt(replica -> replica instanceof SealedReplica sealed ? (sealed.isCorrupt() ? 1 : 2) : 0)
             .thenComparingLong(StoredReplica::getVersion)
             .thenComparingLong(replica -> getDurable(replica).getEndOffset())
@@ -33,20 +33,6 @@ final class Duplicates {
 
     private Duplicates() {}
 
-    static int getGeneration(StoredReplica replica) {
-        return ChunkVersions.getGeneration(replica.getVersion());
-    }
-
-    /** Returns whether two replicas with one chunk id belong to different logs. The order of their versions then means nothing. */
-    static boolean areOfDifferentLogs(StoredReplica replica, StoredReplica otherReplica) {
-        return getGeneration(replica) != getGeneration(otherReplica)
-                || ChunkVersions.areOfDifferentLeases(replica.getVersion(), otherReplica.getVersion());
-    }
-
-    static boolean isOfDeletedFile(StoredReplica replica) {
-        return replica.getVersion() == ChunkVersions.DELETED_FILE_VERSION;
-    }
-
     static boolean isEmpty(StoredReplica replica) {
         if (!(replica instanceof UnsealedReplica unsealed)) {
             return false;
@@ -56,12 +42,9 @@ final class Duplicates {
                 && (damage == null || (damage.getLaterExtentsCount() == 0 && !damage.getHasReadError()));
     }
 
-    /** Returns whether {@code command} fences or queries {@code replica}. */
     static boolean matchesFence(StoredReplica replica, FenceReplica command) {
-        return command.getPipelineId() == PipelineIds.MATCH_BY_VERSION
-                ? replica instanceof SealedReplica && replica.getVersion() == command.getVersion()
-                : replica instanceof UnsealedReplica unsealed
-                        && unsealed.getHeader().pipelineId() == command.getPipelineId();
+        return replica instanceof UnsealedReplica unsealed
+                && unsealed.getHeader().pipelineId() == command.getPipelineId();
     }
 
     /** Returns whether {@code replica} holds exactly the bytes that a leader has inferred from {@code report}. */

@@ -3,9 +3,9 @@ package io.leasefs.chunkserver.replica;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.leasefs.chunkserver.disk.DiskTasks;
-import io.leasefs.chunkserver.store.DamagedReplicaException;
 import io.leasefs.chunkserver.store.ReplicaHeader;
 import io.leasefs.chunkserver.store.SealedReplica;
 import io.leasefs.chunkserver.store.StoredReplica;
@@ -13,7 +13,7 @@ import io.leasefs.chunkserver.store.UnsealedReplica;
 import io.leasefs.chunkserver.volume.Volume;
 import io.leasefs.chunkserver.volume.VolumeSet;
 import io.leasefs.protocol.ChunkId;
-import io.leasefs.protocol.ChunkVersions;
+import io.leasefs.protocol.ChunkVersion;
 import io.leasefs.protocol.PipelineIds;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.EventLoop;
@@ -25,6 +25,7 @@ import io.leasefs.protocol.wire.FenceResult;
 import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ReplicaDamage;
 import io.leasefs.protocol.wire.ReplicaReport;
+import io.leasefs.protocol.wire.ScanReplicas;
 import io.leasefs.protocol.wire.SealReplica;
 import java.io.IOException;
 import java.util.List;
@@ -33,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -85,7 +87,8 @@ public final class ReplicaManager {
             if (primary == null) {
                 return createOnVolume(header, capacityBytes, streamTerminator);
             }
-            if (Duplicates.getGeneration(primary) < ChunkVersions.getGeneration(header.version())) {
+            if (primary.getChunkVersion().getGeneration()
+                    < ChunkVersion.of(header.version()).getGeneration()) {
                 return removePrimary(primary, "was displaced by a later generation")
                         .thenCompose(_ -> createOnVolume(header, capacityBytes, streamTerminator));
             }
@@ -119,9 +122,7 @@ public final class ReplicaManager {
 
     private CompletableFuture<FenceResult> runFence(ChunkId chunkId, FenceReplica command) {
         promoteDuplicate(chunkId, duplicate -> Duplicates.matchesFence(duplicate, command));
-        if (table.findReplica(chunkId) instanceof SealedReplica sealed && Duplicates.matchesFence(sealed, command)) {
-            return describeSealedReplica(sealed, command, describeFence(chunkId, command));
-        }
+
         OpenReplica replica = findFenceTarget(chunkId, command);
         if (replica == null) {
             return completedFuture(describeFence(chunkId, command));
@@ -136,6 +137,47 @@ public final class ReplicaManager {
                     table.publishChange(chunkId);
                     return describeFence(chunkId, command);
                 });
+    }
+
+    /**
+     * Returns the replicas with {@code command}'s versions, after their write streams have ended. The unsealed ones are verified,
+     * unless the scan is index-only.
+     */
+    CompletableFuture<List<StoredReplica>> stopReplicas(ScanReplicas command) {
+        var chunkId = new ChunkId(command.getFileId(), command.getChunkIndex());
+        return operations.submitOperation(chunkId, () -> {
+            List<StoredReplica> replicas = Stream.concat(
+                            Stream.ofNullable(table.findReplica(chunkId)), table.listDuplicates(chunkId).stream())
+                    .filter(replica -> command.getVersionsList().contains(replica.getVersion()))
+                    .toList();
+            CompletableFuture<Void> result = completedFuture(null);
+            for (UnsealedReplica replica : Iterables.filter(replicas, UnsealedReplica.class)) {
+                if (isInTable(replica)) {
+                    terminateStream(
+                            chunkId,
+                            LeaseFsException.createFailure(
+                                    ErrorCode.LEASE_LOST,
+                                    "chunk %s was fenced, because a restore has ended its lease",
+                                    chunkId));
+                }
+                result = result.thenCompose(
+                                _ -> command.getIsIndexOnly() ? replica.stopAppends() : replica.verifyPackets())
+                        .thenRun(() -> table.publishChange(chunkId));
+            }
+            return result.thenApply(_ -> replicas);
+        });
+    }
+
+    /** Lets a scan of the packets replace the damaged index of a primary replica or a duplicate. */
+    CompletableFuture<Void> markCorrupt(SealedReplica replica, IOException cause) {
+        return operations.submitOperation(replica.getChunkId(), () -> {
+            if (isInTable(replica)) {
+                return handleDamage(replica, cause);
+            }
+            return table.listDuplicates(replica.getChunkId()).contains(replica)
+                    ? recordAnyError(replica, replica.markCorrupt())
+                    : completedFuture(null);
+        });
     }
 
     /** Makes an open replica sealed or stale, and reports the chunk in any case. Never fails. */
@@ -259,8 +301,9 @@ public final class ReplicaManager {
 
     /** A replica of an earlier generation, or of another lease in the same one, supersedes no {@code copy} and stays as a duplicate. */
     private static boolean isOfLostLog(StoredReplica existing, UnsealedReplica copy) {
-        return Duplicates.getGeneration(existing) < Duplicates.getGeneration(copy)
-                || ChunkVersions.areOfDifferentLeases(existing.getVersion(), copy.getVersion());
+        ChunkVersion version = existing.getChunkVersion();
+        return version.isOfOtherHistory(copy.getChunkVersion())
+                && version.getGeneration() <= copy.getChunkVersion().getGeneration();
     }
 
     private static boolean isReplaceable(OpenReplica existing, ReplicaHeader header) {
@@ -290,7 +333,6 @@ public final class ReplicaManager {
                 .setFileId(command.getFileId())
                 .setChunkIndex(command.getChunkIndex())
                 .setPipelineId(command.getPipelineId())
-                .addAllProbeOffsets(command.getProbeOffsetsList())
                 .setVersion(command.getVersion());
         OpenReplica replica = findFenceTarget(chunkId, command);
         if (replica == null) {
@@ -313,45 +355,6 @@ public final class ReplicaManager {
                 .build();
     }
 
-    /** After a read error the leader asks again. A damaged index marks the replica corrupt, which lets a scan replace it. */
-    private CompletableFuture<FenceResult> describeSealedReplica(
-            SealedReplica replica, FenceReplica command, FenceResult absentResult) {
-        return DiskTasks.submitTask(
-                        volumes.getVolume(replica).getAttachedDisk().backgroundExecutor(),
-                        loop,
-                        () -> SealedProgress.readProgress(replica, command))
-                .thenCompose(result -> markIfIncomplete(replica, command, result)
-                        .thenApply(_ -> absentResult.toBuilder()
-                                .mergeFrom(result)
-                                .setIsPresent(true)
-                                .setIsVersionDurable(true)
-                                .build()))
-                .exceptionallyCompose(error -> {
-                    IOException cause = DiskTasks.unwrapIoException(error);
-                    if (cause instanceof DamagedReplicaException && !replica.isCorrupt() && isInTable(replica)) {
-                        return handleDamage(replica, cause)
-                                .thenCompose(_ -> describeSealedReplica(replica, command, absentResult));
-                    }
-                    recordError(replica, cause);
-                    return completedFuture(absentResult.toBuilder()
-                            .setDamage(ReplicaDamage.newBuilder().setHasReadError(true))
-                            .setNeedsRescan(true)
-                            .build());
-                });
-    }
-
-    /** A leader counts a sealed replica by its version alone, so one that lacks bytes of its chunk must be marked corrupt. */
-    private CompletableFuture<Void> markIfIncomplete(SealedReplica replica, FenceReplica command, FenceResult result) {
-        Progress required = command.getRequiredExtent();
-        boolean isShort = command.hasRequiredExtent()
-                && (result.getDurable().getStartOffset() > required.getStartOffset()
-                        || result.getDurable().getEndOffset() < required.getEndOffset());
-        return (isShort || result.hasDamage()) && isInTable(replica)
-                ? handleDamage(
-                        replica, new DamagedReplicaException("packets of its chunk are damaged or missing", null))
-                : completedFuture(null);
-    }
-
     /** A verification fails only for lack of a resource. The next fence then repeats it. */
     private CompletableFuture<Void> verifyOpenReplica(OpenReplica replica) {
         UnsealedReplica stored = replica.getStored();
@@ -370,28 +373,24 @@ public final class ReplicaManager {
                 && stored.getVersion() == command.getVersion()
                 && durable.getStartOffset() <= command.getStartOffset()
                 && command.getStartOffset() < command.getEndOffset()
-                && command.getEndOffset() <= durable.getEndOffset()
-                && !(command.getKeepsExtent()
-                        && stored.getDamage() != null
-                        && stored.getDamage().getLaterExtentsCount() > 0);
+                && command.getEndOffset() <= durable.getEndOffset();
         if (!isCurrent) {
             replica.isStale = true;
             table.publishChange(stored.getChunkId());
             return completedFuture(null);
         }
         if (command.hasReportedEndOffset()
-                && (stored.getHeader().isFenced() || command.getKeepsExtent())
+                && stored.getHeader().isFenced()
                 && durable.getEndOffset() > Math.max(command.getEndOffset(), command.getReportedEndOffset())) {
-            // The leader has not judged the bytes that the seal would cut, and a later chunk may need them.
+            // The durable end exceeds reported_end_offset, so the cut could remove the only copy of a later chunk's
+            // bytes.
             table.publishChange(stored.getChunkId());
             return completedFuture(null);
         }
-        Progress extent = command.getKeepsExtent()
-                ? durable
-                : Progress.newBuilder()
-                        .setStartOffset(command.getStartOffset())
-                        .setEndOffset(command.getEndOffset())
-                        .build();
+        Progress extent = Progress.newBuilder()
+                .setStartOffset(command.getStartOffset())
+                .setEndOffset(command.getEndOffset())
+                .build();
         discardListener.onDiscard(stored, extent);
         return stored.sealReplica(extent.getStartOffset(), extent.getEndOffset())
                 .handle((sealedReplica, error) -> {
@@ -435,8 +434,8 @@ public final class ReplicaManager {
         StoredReplica primary = table.findReplica(chunkId);
         table.listDuplicates(chunkId).stream()
                 .filter(duplicate -> primary != null
-                        && !Duplicates.isOfDeletedFile(duplicate)
-                        && Duplicates.areOfDifferentLogs(primary, duplicate)
+                        && !duplicate.getChunkVersion().isOfDeletedFile()
+                        && duplicate.getChunkVersion().isOfOtherHistory(primary.getChunkVersion())
                         && filter.test(duplicate))
                 .max(Duplicates.PREFERENCE)
                 .ifPresent(duplicate -> {

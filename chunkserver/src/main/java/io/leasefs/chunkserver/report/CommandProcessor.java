@@ -6,6 +6,7 @@ import io.leasefs.chunkserver.access.GrantVerifier;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.pipeline.PipelineService;
 import io.leasefs.chunkserver.replica.ReplicaManager;
+import io.leasefs.chunkserver.replica.ReplicaScanner;
 import io.leasefs.chunkserver.transfer.ReplicaCopier;
 import io.leasefs.chunkserver.transfer.Scrubber;
 import io.leasefs.chunkserver.volume.Volume;
@@ -20,6 +21,7 @@ import io.leasefs.protocol.wire.FenceReplica;
 import io.leasefs.protocol.wire.LeaderTerm;
 import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.ReportMessage;
+import io.leasefs.protocol.wire.ScanReplicas;
 import io.leasefs.protocol.wire.SealReplica;
 import io.leasefs.protocol.wire.VerifyReplica;
 import java.io.IOException;
@@ -51,6 +53,7 @@ public final class CommandProcessor {
     private final EventLoop loop;
     private final VolumeSet volumes;
     private final ReplicaManager replicaManager;
+    private final ReplicaScanner scanner;
     private final ReplicaCopier copier;
     private final Scrubber scrubber;
     private final GrantVerifier grants;
@@ -73,6 +76,7 @@ public final class CommandProcessor {
         this.pacedCommands = new PacedQueue(loop);
         this.volumes = volumes;
         this.replicaManager = replicaManager;
+        this.scanner = new ReplicaScanner(loop, volumes, replicaManager);
         this.copier = copier;
         this.grants = grants;
         this.scrubber = scrubber;
@@ -87,10 +91,6 @@ public final class CommandProcessor {
         if (!deferredCommands.isEmpty()) {
             hungVolume.markFailed(new IOException("it is hung, and delays the term of a new leader"));
         }
-    }
-
-    void requestVerification(ChunkId chunkId) {
-        scrubber.requestVerification(chunkId);
     }
 
     List<Long> listRunningCopyIds() {
@@ -134,9 +134,7 @@ public final class CommandProcessor {
 
     private void runCommand(ReportConnection connection, ReportCommand command) {
         connection.acknowledgeTerm(command.getTerm());
-        if (command.hasFinishedExtentCheckId()) {
-            connection.finishExtentCheck(command.getFinishedExtentCheckId());
-        }
+
         if (command.hasDecommissionId()) {
             pipelineService.setDecommissionId(command.getDecommissionId());
         }
@@ -145,7 +143,17 @@ public final class CommandProcessor {
                     seal, () -> runOperation(MAX_RUNNING_COUNT, () -> replicaManager.sealReplica(seal)));
         }
         for (FenceReplica fence : command.getFencesList()) {
-            runOperation(MAX_RUNNING_COUNT, () -> fenceReplica(connection, fence));
+            // A leader of release 0.3.0 queries sealed replicas without a pipeline id, and would take an answer for
+            // their loss.
+            if (fence.getPipelineId() != 0) {
+                runOperation(MAX_RUNNING_COUNT, () -> fenceReplica(connection, fence));
+            }
+        }
+        for (ScanReplicas scan : command.getScansList()) {
+            // A scan changes no replica, so a new term need not wait for it.
+            scanner.startScan(
+                    scan,
+                    result -> connection.queueMessage(ReportMessage.newBuilder().setScanResult(result)));
         }
         for (DeleteReplica delete : command.getDeletesList()) {
             pacedCommands.addCommand(delete, () -> deleteReplica(delete));

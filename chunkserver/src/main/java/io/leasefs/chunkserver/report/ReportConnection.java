@@ -66,7 +66,7 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
     private String memberAddress = "";
     private @Nullable ServerHeartbeat heartbeatActivity;
     private @Nullable LeaderTerm acknowledgedTerm;
-    private @Nullable ExtentReporter extentReporter;
+
     private @Nullable ChunkId lastSlicedChunkId;
     private int maxChangedCount = MAX_QUEUED_COUNT;
     private long pulledSliceCount;
@@ -109,9 +109,7 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
     void queueChange(ChunkId chunkId) {
         if (hasReceived && !isClosed) {
             changedChunkIds.add(chunkId);
-            if (extentReporter != null) {
-                extentReporter.onReplicaChanged(chunkId);
-            }
+
             scheduleSend(BATCH_DELAY);
         }
     }
@@ -156,23 +154,6 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
         if (!term.equals(acknowledgedTerm)) {
             acknowledgedTerm = term;
             queueMessage(ReportMessage.newBuilder().setTermAccepted(term));
-            service.forEachConnection(ReportConnection::stopExtentReports);
-            if (term.getGeneration() > 0 && !isClosed) {
-                extentReporter = new ExtentReporter(service, this, term.getGeneration());
-            }
-        }
-    }
-
-    void finishExtentCheck(long checkId) {
-        if (extentReporter != null) {
-            extentReporter.finishCheck(checkId);
-        }
-    }
-
-    void stopExtentReports() {
-        if (extentReporter != null) {
-            extentReporter.stop();
-            extentReporter = null;
         }
     }
 
@@ -305,7 +286,7 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
     void close(String reason) {
         if (!isClosed) {
             isClosed = true;
-            stopExtentReports();
+
             connection.close();
             closeHandler.accept(reason);
         }

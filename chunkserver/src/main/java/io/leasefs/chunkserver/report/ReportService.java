@@ -32,7 +32,7 @@ public final class ReportService {
     final VolumeSet volumes;
     final ReplicaTable table;
     final CommandProcessor commandProcessor;
-    final CheckedGenerations checkedGenerations;
+
     final int sliceReplicaCount;
 
     private final PipelineService pipelineService;
@@ -55,7 +55,7 @@ public final class ReportService {
         this.network = network;
         this.identity = identity;
         this.volumes = volumes;
-        this.checkedGenerations = new CheckedGenerations(loop, volumes);
+
         this.table = table;
         this.pipelineService = pipelineService;
         this.commandProcessor = commandProcessor;
@@ -126,7 +126,6 @@ public final class ReportService {
                 .setReplicaCount(table.getReplicaCount())
                 .setDiskFailureCount(table.getDiskFailureCount())
                 .setCommitNanos(pipelineService.getRecentCommitNanos())
-                .setCheckedGeneration(checkedGenerations.getMinGeneration())
                 .setDecommissionId(pipelineService.getDecommissionId())
                 .addAllUnreachablePeers(pipelineService.listUnreachablePeers())
                 .build();
@@ -141,7 +140,7 @@ public final class ReportService {
         forEachConnection(connection -> connection.queueHeartbeat(activity));
     }
 
-    void forEachConnection(Consumer<ReportConnection> action) {
+    private void forEachConnection(Consumer<ReportConnection> action) {
         for (MetadataPeer peer : peersByAddress.values()) {
             if (peer.connection != null) {
                 action.accept(peer.connection);

@@ -1,7 +1,9 @@
 package io.leasefs.chunkserver.store;
 
+import io.leasefs.protocol.wire.Progress;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +17,9 @@ public non-sealed interface SealedReplica extends StoredReplica {
      * @throws DamagedReplicaException if the index is damaged, unless the replica is marked corrupt and a scan replaces it
      */
     SealedBounds readBounds() throws IOException;
+
+    /** Reads all stored packets, and returns the gapless extents of the intact ones. They may exceed the sealed extent. Blocks. */
+    List<Progress> listIntactExtents() throws IOException;
 
     /**
      * Returns the stored packets around a range if they and the index are in memory, and otherwise null. They are

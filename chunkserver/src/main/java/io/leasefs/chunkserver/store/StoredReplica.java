@@ -1,6 +1,7 @@
 package io.leasefs.chunkserver.store;
 
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.ChunkVersion;
 import io.leasefs.protocol.wire.Progress;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
@@ -13,6 +14,10 @@ public sealed interface StoredReplica permits UnsealedReplica, SealedReplica {
     ChunkId getChunkId();
 
     long getVersion();
+
+    default ChunkVersion getChunkVersion() {
+        return ChunkVersion.of(getVersion());
+    }
 
     /**
      * Returns the gapless offsets that {@link #readPackets} serves, and verifies any stored index. Blocks.

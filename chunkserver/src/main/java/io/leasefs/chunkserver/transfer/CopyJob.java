@@ -39,7 +39,7 @@ final class CopyJob implements ReadListener, AppendListener {
     private final ChunkId chunkId;
     private final PacketSequence copiedPackets = new PacketSequence();
     private @Nullable UnsealedReplica copy;
-    private Progress extent;
+    private final Progress extent;
     private long nextOffset;
     private int sourceIndex;
     private int failedSourceCount;
@@ -61,14 +61,7 @@ final class CopyJob implements ReadListener, AppendListener {
                     ErrorCode.INVALID_ARGUMENT, "copy of chunk %s has an invalid extent or no source", chunkId));
             return;
         }
-        new CopyExtentQuery(copier, command, this::createCopy, this::failCopy).queryNextSource();
-    }
 
-    private void createCopy(Progress copiedExtent) {
-        if (result.isDone()) {
-            return;
-        }
-        extent = copiedExtent;
         nextOffset = extent.getStartOffset();
         Volume volume;
         try {
@@ -109,7 +102,16 @@ final class CopyJob implements ReadListener, AppendListener {
         if (result.isDone()) {
             return;
         }
-        ByteBuf buffer = packets.buffer();
+        if (!command.hasOrigin()) {
+            addPackets(packets.buffer());
+            return;
+        }
+        ByteBuf buffer = PacketTranslator.translatePackets(copier.allocator, packets.buffer(), command);
+        addPackets(buffer);
+        buffer.release();
+    }
+
+    private void addPackets(ByteBuf buffer) {
         int startIndex = buffer.readerIndex();
         while (Packets.getEndOffset(buffer, startIndex) <= nextOffset) {
             startIndex += Packets.getPacketLength(buffer, startIndex);
@@ -179,13 +181,14 @@ final class CopyJob implements ReadListener, AppendListener {
             return;
         }
         CopySource source = command.getSources(sourceIndex);
+        long sourceFileId = command.hasOrigin() ? command.getOrigin().getFileId() : command.getFileId();
         ReadRequest.Builder request = ReadRequest.newBuilder()
-                .setFileId(command.getFileId())
+                .setFileId(sourceFileId)
                 .setChunkIndex(source.hasChunkIndex() ? source.getChunkIndex() : command.getChunkIndex())
                 .setPipelineId(command.getIsPrefix() ? PipelineIds.MATCH_BY_VERSION : command.getPipelineId())
                 .setVersion(source.getVersion())
-                .setGrant(copier.grants.signCopyGrant(command.getFileId()))
-                .setOffset(nextOffset)
+                .setGrant(copier.grants.signCopyGrant(sourceFileId))
+                .setOffset(command.getOrigin().getOffset() + nextOffset)
                 .setLength(getReadLength());
         copier.readPool.readPackets(source.getEndpoint().getAddress(), request, this);
     }

@@ -50,7 +50,7 @@ final class AcceptDataLossCommand extends ConnectedCommand {
                                     .setMinAvailableLength(recovery.getAvailableLength()))) {
                 stdout.printLine(
                         "%s %s: %d bytes available, %d known to be flushed. %s",
-                        isDryRun ? "Would close" : "Closed",
+                        isDryRun ? "Would close" : recovery.getNeedsCopy() ? "Closing" : "Closed",
                         recovery.getPath(),
                         recovery.getAvailableLength(),
                         recovery.getKnownFlushPoint(),

@@ -20,6 +20,7 @@ import picocli.CommandLine.Parameters;
             AuditCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
+            SalvageCommand.class,
             AdminCommand.ResumeExpiryCommand.class,
             RebalanceCommand.class,
             DismissFeedsCommand.class,
@@ -113,7 +114,8 @@ public final class AdminCommand {
 
     @Command(
             name = "delete-unknown-replicas",
-            description = "Delete the replicas that remain from lost metadata. This cannot be undone.")
+            description =
+                    "Delete the replicas that remain from lost metadata, once they are salvaged. This cannot be undone.")
     static final class DeleteUnknownReplicasCommand extends DecisionCommand {
         @Override
         AdminRequest.Builder createRequest() {

@@ -237,6 +237,7 @@ final class AdminStatusCommand extends ConnectedCommand {
                 .put("missing_chunk_count", storage.getMissingChunkCount())
                 .put("pending_delete_count", storage.getPendingDeleteCount())
                 .put("unknown_replica_count", storage.getUnknownReplicaCount())
+                .put("salvage_pending", storage.hasSalvage())
                 .put("started_recovery_count", storage.getStartedRecoveryCount())
                 .put("issued_copy_count", storage.getIssuedCopyCount())
                 .put("issued_delete_count", storage.getIssuedDeleteCount())

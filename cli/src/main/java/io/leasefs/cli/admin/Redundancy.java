@@ -36,10 +36,7 @@ final class Redundancy {
         } else if (storage.getIsSweepPending()) {
             problems.add("the leader is checking the replicas of its chunks");
         }
-        if (storage.getUncheckedServerCount() > 0) {
-            problems.add(
-                    storage.getUncheckedServerCount() + " chunk servers are checking their replicas after a restore");
-        }
+
         if (storage.getStuckRecoveryCount() > 0) {
             problems.add(storage.getStuckRecoveryCount() + " files are stuck in lease recovery");
         }

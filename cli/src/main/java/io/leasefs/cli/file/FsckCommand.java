@@ -19,7 +19,6 @@ public final class FsckCommand extends ClientCommand {
     private long underReplicatedCount;
     private long missingCount;
     private long unprovenCount;
-    private long uncheckedCount;
 
     @Override
     protected void runWithClient(LeaseFsClient client) throws IOException {
@@ -36,11 +35,6 @@ public final class FsckCommand extends ClientCommand {
             throw new IOException("%d chunks under %s lack three current replicas; see 'leasefs admin status'"
                     .formatted(underReplicatedCount + missingCount, path));
         }
-        if (uncheckedCount > 0) {
-            throw new IOException(
-                    "%d chunks under %s have a replica whose length has not been checked since the restore; 'leasefs admin wait-until-safe' waits for that, except on chunk servers before 0.3.0"
-                            .formatted(uncheckedCount, path));
-        }
     }
 
     private void checkEntry(FileStatus entry) throws IOException {
@@ -56,7 +50,7 @@ public final class FsckCommand extends ClientCommand {
         chunkCount += health.getChunkCount();
         underReplicatedCount += health.getUnderReplicatedChunkCount();
         missingCount += health.getMissingChunkCount();
-        uncheckedCount += health.getUncheckedChunkCount();
+
         if (health.getUnderReplicatedChunkCount() + health.getMissingChunkCount() > 0) {
             stdout.printLine(
                     "%s: %d chunks, %d under-replicated, %d missing",

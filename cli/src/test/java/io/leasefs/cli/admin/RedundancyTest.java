@@ -103,15 +103,6 @@ final class RedundancyTest {
     }
 
     @Test
-    void clusterWithUncheckedReplicasIsNotSafe() {
-        ClusterStatus.Builder status = ClusterStatus.newBuilder();
-        status.getStorageBuilder().setIsViewComplete(true).setUncheckedServerCount(2);
-
-        assertThat(Redundancy.listProblems(status.build(), new GroupStatus(Map.of())))
-                .containsExactly("2 chunk servers are checking their replicas after a restore");
-    }
-
-    @Test
     void maintenanceDoesNotEndWithoutDeadServerOrNeededDisk() {
         StorageStatus.Builder storage = StorageStatus.newBuilder().setIsViewComplete(true);
         ChunkServerStatus.Builder server = storage.addServersBuilder()

@@ -2,6 +2,7 @@ package io.leasefs.client.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.read.ReadListener;
 import io.leasefs.protocol.read.ReadPool;
@@ -9,13 +10,13 @@ import io.leasefs.protocol.read.VerifiedPackets;
 import io.leasefs.protocol.runtime.ConnectionListener;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
-import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ReadRequest;
 import io.leasefs.protocol.wire.ReadResponse;
 import io.leasefs.testkit.Scheduler;
 import io.leasefs.testkit.SimulatedNetwork;
 import io.leasefs.testkit.SimulatedProcess;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,10 +39,11 @@ class ReadTimeoutTest implements ReadListener {
         server.listen(Protocols.READ, server::createLoop, connection -> new ConnectionListener<>() {
             @Override
             public void onMessage(ReadRequest request, ByteBuf payload) {
-                responseSenders.add(() -> connection.send(ReadResponse.newBuilder()
-                        .setRequestId(request.getRequestId())
-                        .setExtent(Progress.getDefaultInstance())
-                        .build()));
+                responseSenders.add(() -> connection.send(
+                        ReadResponse.newBuilder()
+                                .setRequestId(request.getRequestId())
+                                .build(),
+                        createPacket()));
             }
 
             @Override
@@ -78,11 +80,6 @@ class ReadTimeoutTest implements ReadListener {
 
     @Override
     public void onPackets(VerifiedPackets packets) {
-        throw new AssertionError("an extent query returned packets");
-    }
-
-    @Override
-    public void onExtent(Progress extent) {
         responseCount++;
     }
 
@@ -92,12 +89,21 @@ class ReadTimeoutTest implements ReadListener {
     }
 
     private void sendRead() {
-        pool.readPackets(server.getHost().getAddress(), ReadRequest.newBuilder().setIsExtentQuery(true), this);
+        pool.readPackets(
+                server.getHost().getAddress(),
+                ReadRequest.newBuilder().setFileId(1).setLength(1),
+                this);
         scheduler.runFor(Duration.ofMillis(100));
     }
 
     private void answerNewestRead(Duration pause) {
         responseSenders.removeLast().run();
         scheduler.runFor(pause);
+    }
+
+    private static ByteBuf createPacket() {
+        ByteBuf packet = Unpooled.buffer().writeZero(Packets.HEADER_BYTES + 1);
+        Packets.setHeader(packet, 0, 1, 0, 1, true);
+        return packet;
     }
 }

@@ -8,6 +8,7 @@ import static java.util.Objects.requireNonNull;
 import io.leasefs.metadata.namespace.TokenTable.TokenEntry;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.FeedRecord;
+import io.leasefs.protocol.ChunkVersion;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ClaimFeed;
@@ -181,7 +182,8 @@ final class FeedEditor implements StateListener {
     /** A lost part of the log may have added chunks to a file of an earlier generation, and a deletion takes their replicas too. */
     private boolean mayHaveLostEdits(FileInode file) {
         return namespace.getLogFormatVersion() >= LogFormat.VERSION_7
-                && IdAllocator.getIdGeneration(file.id()) < IdAllocator.getEpochGeneration(file.epoch());
+                && IdAllocator.getIdGeneration(file.id())
+                        < ChunkVersion.of(file.epoch()).getGeneration();
     }
 
     private void endFile(FeedRecord.Builder feed, FileInode before, @Nullable FileInode after) {

@@ -272,11 +272,17 @@ public final class FileEditor {
     void restartRecovery(long fileId, long timeMillis) {
         FileInode file = requireNonNull(namespace.findFile(fileId));
         Lease lease = getLease(file);
-        long interruptedEpoch = file.isRestored() || namespace.getLogFormatVersion() < LogFormat.VERSION_7
+        long interruptedEpoch = file.isSalvaging() || namespace.getLogFormatVersion() < LogFormat.VERSION_7
                 ? lease.interruptedEpoch()
                 : file.epoch();
         file = startEpoch(
-                file.withUpload(null), new Lease(Lease.NO_SESSION_ID, lease.openChunks(), null, interruptedEpoch));
+                file.withUpload(null),
+                new Lease(
+                        Lease.NO_SESSION_ID,
+                        lease.openChunks(),
+                        null,
+                        interruptedEpoch,
+                        SalvageEditor.restartSalvage(file)));
         if (lease.publication() != null) {
             String path = UNPUBLISHED_DIRECTORY_PREFIX + idAllocator.getGeneration() + "/" + fileId;
             try {
@@ -331,7 +337,7 @@ public final class FileEditor {
         namespace.putFile(request.getIsEndUnproven() ? closedFile.withUnprovenEnd() : closedFile);
     }
 
-    private FileInode createClosedFile(FileInode file, SealedExtents extents, long length, long timeMillis) {
+    FileInode createClosedFile(FileInode file, SealedExtents extents, long length, long timeMillis) {
         return file.withContent(timeMillis, length, extents.truncateTo(length), null)
                 .withRetentionStart(namespace.getExpiryClockMillis());
     }
@@ -404,7 +410,7 @@ public final class FileEditor {
     }
 
     @FormatMethod
-    private static void checkEdit(boolean condition, String format, Object... arguments) throws LeaseFsException {
+    static void checkEdit(boolean condition, String format, Object... arguments) throws LeaseFsException {
         if (!condition) {
             throw LeaseFsException.create(INVALID_ARGUMENT, format, arguments);
         }

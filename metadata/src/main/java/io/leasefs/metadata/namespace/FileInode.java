@@ -1,16 +1,15 @@
 package io.leasefs.metadata.namespace;
 
-import static java.util.Objects.requireNonNull;
-
+import io.leasefs.metadata.wire.SalvageRecord;
 import io.leasefs.metadata.wire.UploadRecord;
-import io.leasefs.protocol.ChunkVersions;
+import io.leasefs.protocol.ChunkVersion;
 import io.leasefs.protocol.wire.AddChunk;
 import io.leasefs.protocol.wire.CreateFile;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A file. Each chunk index below {@code chunkCount} is open, if the lease lists it, and sealed otherwise. Any
+ * A file. Each chunk index below {@code chunkCount} is open or reserved, if the lease lists it, and sealed otherwise. Any
  * thread may read a safely published instance.
  *
  * @param changeTimeMillis the wall clock when it got its name or its modification time was set, or 0 if that is unknown
@@ -76,9 +75,19 @@ public record FileInode(
         return lease != null && lease.isRevoked();
     }
 
-    /** Returns whether a raise of the generation started this file's recovery. Otherwise the previous epoch is a lease grant of the same generation. */
-    public boolean isRestored() {
-        return isRecovering() && IdAllocator.getEpochGeneration(epoch - 1) < IdAllocator.getEpochGeneration(epoch);
+    /** Returns whether the file was open at a raise of the generation, or is being filled with the bytes of a lost log. */
+    public boolean isSalvaging() {
+        return isRecovering() && ChunkVersion.of(epoch).isFirstOfGeneration();
+    }
+
+    /** Returns whether this log has revoked the lease of one of its own writers. */
+    public boolean needsLeaseRecovery() {
+        return isRecovering() && !isSalvaging();
+    }
+
+    /** Returns the default instance unless the salvage of the file has logged a step. */
+    public SalvageRecord getSalvage() {
+        return lease == null || lease.salvage() == null ? SalvageRecord.getDefaultInstance() : lease.salvage();
     }
 
     /** Returns whether this is an unpublished file that a revocation of its lease removes, rather than moves to the trash. */
@@ -87,14 +96,16 @@ public record FileInode(
         return publication != null && upload == null && !(publication.getKeepIncomplete() && chunkCount > 0);
     }
 
-    /**
-     * Returns whether {@code version} proves that a replica with the id of an open chunk is from another lease than that chunk.
-     * A log that had lost edits may have issued the id twice.
-     */
-    public boolean isOfOtherLease(long version) {
-        long leaseEpoch = isRestored() ? requireNonNull(lease).interruptedEpoch() : epoch;
-        return ChunkVersions.areOfDifferentLeases(version, leaseEpoch)
-                || IdAllocator.getEpochGeneration(version) < IdAllocator.getEpochGeneration(leaseEpoch);
+    /** Returns whether the chunk has been issued, and is neither open nor reserved. It may be empty. */
+    public boolean isChunkSealed(int chunkIndex) {
+        return chunkIndex < chunkCount && findOpenChunk(chunkIndex) == null && !isChunkReserved(chunkIndex);
+    }
+
+    /** Returns whether the leader is filling the chunk with copies. */
+    public boolean isChunkReserved(int chunkIndex) {
+        SalvageRecord salvage = getSalvage();
+        return chunkIndex >= salvage.getFirstChunkIndex()
+                && chunkIndex - salvage.getFirstChunkIndex() < salvage.getChunkCount();
     }
 
     /** Returns the open chunks in index order. */

@@ -1,7 +1,7 @@
 package io.leasefs.metadata.namespace;
 
 import io.leasefs.metadata.wire.IdCounters;
-import io.leasefs.protocol.ChunkVersions;
+import io.leasefs.protocol.ChunkVersion;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /**
@@ -78,11 +78,6 @@ public final class IdAllocator {
         }
     }
 
-    /** Returns the generation in which a lease epoch, and so a chunk version, was issued. */
-    public static int getEpochGeneration(long epoch) {
-        return ChunkVersions.getGeneration(epoch);
-    }
-
     public static int getIdGeneration(long id) {
         return (int) (id >>> ID_GENERATION_SHIFT);
     }
@@ -96,18 +91,18 @@ public final class IdAllocator {
     }
 
     long getEpochAfter(long epoch) {
-        return Math.max(epoch + 1, (long) generation << ChunkVersions.GENERATION_SHIFT);
+        return Math.max(epoch + 1, ChunkVersion.getFirst(generation).value());
     }
 
     /** Returns the epoch of a new file, which is one of 2^30 and never the first of the generation. */
     long getCreationEpoch(int termNonce) {
-        return ((long) generation << ChunkVersions.GENERATION_SHIFT) + 1 + (termNonce >>> 2);
+        return ChunkVersion.getFirst(generation).value() + 1 + (termNonce >>> 2);
     }
 
     /** Returns the epoch of a file's first grant in a term. The step shrinks with the remaining epochs, so they never run out. */
     long getSteppedEpoch(long epoch, int termNonce) {
         long nextEpoch = getEpochAfter(epoch);
-        long limit = ((long) generation << ChunkVersions.GENERATION_SHIFT) + MAX_EPOCH_SECONDS;
+        long limit = ChunkVersion.getFirst(generation).value() + MAX_EPOCH_SECONDS;
         long minStep = Math.max(0, limit - nextEpoch) / STEP_DIVISOR;
         return nextEpoch + minStep + ((minStep * Integer.toUnsignedLong(termNonce)) >>> Integer.SIZE);
     }
@@ -118,7 +113,7 @@ public final class IdAllocator {
      */
     long getEpochAfter(long epoch, long timeMillis, int epochStep) {
         long seconds = Math.clamp(timeMillis / 1000, 0, MAX_EPOCH_SECONDS);
-        long firstEpoch = (long) generation << ChunkVersions.GENERATION_SHIFT;
+        long firstEpoch = ChunkVersion.getFirst(generation).value();
         if (epoch < firstEpoch + seconds) {
             return firstEpoch + seconds;
         }

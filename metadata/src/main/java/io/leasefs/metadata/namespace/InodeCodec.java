@@ -93,6 +93,9 @@ final class InodeCodec {
         if (lease.publication() != null) {
             record.setPublication(lease.publication());
         }
+        if (lease.salvage() != null) {
+            record.setSalvage(lease.salvage());
+        }
         return record.build();
     }
 
@@ -101,6 +104,7 @@ final class InodeCodec {
                 record.getSessionId(),
                 ImmutableList.copyOf(record.getOpenChunksList()),
                 record.hasPublication() ? record.getPublication() : null,
-                record.getInterruptedEpoch());
+                record.getInterruptedEpoch(),
+                record.hasSalvage() ? record.getSalvage() : null);
     }
 }

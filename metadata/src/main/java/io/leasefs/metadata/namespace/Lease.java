@@ -1,6 +1,7 @@
 package io.leasefs.metadata.namespace;
 
 import com.google.common.collect.ImmutableList;
+import io.leasefs.metadata.wire.SalvageRecord;
 import io.leasefs.protocol.wire.AddChunk;
 import io.leasefs.protocol.wire.CreateFile;
 import org.jspecify.annotations.Nullable;
@@ -12,16 +13,18 @@ import org.jspecify.annotations.Nullable;
  * @param openChunks the index, pipeline id and members of each open chunk, in index order
  * @param publication the create request of a file that is published on close
  * @param interruptedEpoch the file's epoch before a raise of the generation restarted its recovery, or 0. It is stored from log version 7 on
+ * @param salvage null until the salvage of the file has logged a step
  */
 public record Lease(
         long sessionId,
         ImmutableList<AddChunk> openChunks,
         @Nullable CreateFile publication,
-        long interruptedEpoch) {
+        long interruptedEpoch,
+        @Nullable SalvageRecord salvage) {
     public static final long NO_SESSION_ID = 0;
 
     Lease(long sessionId, ImmutableList<AddChunk> openChunks, @Nullable CreateFile publication) {
-        this(sessionId, openChunks, publication, 0);
+        this(sessionId, openChunks, publication, 0, null);
     }
 
     public boolean isRevoked() {
@@ -29,6 +32,10 @@ public record Lease(
     }
 
     Lease withOpenChunks(ImmutableList<AddChunk> chunks) {
-        return new Lease(sessionId, chunks, publication, interruptedEpoch);
+        return new Lease(sessionId, chunks, publication, interruptedEpoch, salvage);
+    }
+
+    Lease withSalvage(@Nullable SalvageRecord record) {
+        return new Lease(sessionId, openChunks, publication, interruptedEpoch, record);
     }
 }

@@ -46,6 +46,8 @@ public final class MetadataState {
     private final IdAllocator idAllocator;
     private final Namespace namespace;
     private final FileEditor fileEditor;
+    private final SalvagedRanges salvagedRanges;
+    private final SalvageEditor salvageEditor;
     private final TrashEditor trashEditor;
     private final UploadEditor uploadEditor;
     private final NamespaceLoader namespaceLoader;
@@ -68,6 +70,8 @@ public final class MetadataState {
         namespace.raiseLogFormatVersion(LogFormat.getVersion(header));
         namespace.advanceExpiryClock(header.getExpiryClockMillis());
         fileEditor = new FileEditor(namespace, idAllocator, sessions);
+        salvagedRanges = new SalvagedRanges(header.getSalvagedRangesList());
+        salvageEditor = new SalvageEditor(namespace, idAllocator, fileEditor, salvagedRanges);
         uploadEditor = new UploadEditor(namespace, fileEditor, sessions);
         trashEditor = new TrashEditor(namespace, idAllocator, fileEditor, openFiles);
         namespaceLoader = new NamespaceLoader(namespace, idAllocator, trashEditor);
@@ -150,6 +154,7 @@ public final class MetadataState {
                 .addAllRevokedHashPrefixes(tokens.getRevokedHashPrefixes())
                 .addAllFeeds(feeds.getFeeds())
                 .setSigningSalt(tokens.getSigningSalt())
+                .addAllSalvagedRanges(salvagedRanges.encodeRanges())
                 .addAllHolds(namespace.getHolds().getHolds())
                 .build();
         return new StateSnapshot(header, sessions.encodeSessions(), namespace.takeSnapshot());
@@ -224,6 +229,10 @@ public final class MetadataState {
 
     public ChunkServerTable getChunkServers() {
         return chunkServers;
+    }
+
+    public SalvagedRanges getSalvagedRanges() {
+        return salvagedRanges;
     }
 
     public Maintenance getMaintenance() {
@@ -356,6 +365,12 @@ public final class MetadataState {
                 maintenance = maintenance.toBuilder().clearAreTokensSuspended().build();
             case SET_LOSS_CHECK -> setLossCheck(edit.getSetLossCheck());
             case SET_SERVER_LOSS_CHECKS -> setServerLossChecks(edit.getSetServerLossChecks());
+            case CREATE_SALVAGED_FILE -> salvageEditor.createFile(edit.getCreateSalvagedFile(), timeMillis);
+            case RESERVE_SALVAGE_CHUNKS -> salvageEditor.reserveChunks(edit.getReserveSalvageChunks());
+            case ACCEPT_SALVAGE_LOSS -> salvageEditor.acceptLoss(edit.getAcceptSalvageLoss());
+            case FINISH_SALVAGE -> salvageEditor.finishSalvage(edit.getFinishSalvage(), timeMillis);
+            case SET_SURVEYED_GENERATION -> setSurveyedGeneration(edit.getSetSurveyedGeneration());
+            case CLEAR_SALVAGED_RANGES_GENERATION -> clearSalvagedRanges(edit.getClearSalvagedRangesGeneration());
             case SKIP_CHUNKS -> fileEditor.skipChunks(edit.getSkipChunks());
             case OPERATION_NOT_SET ->
                 throw new IOException("log entry " + appliedIndex + " has an edit of an unknown type");
@@ -485,6 +500,19 @@ public final class MetadataState {
             maintenance = maintenance.toBuilder()
                     .setGenerationAfterLoss(nextGeneration)
                     .build();
+        }
+    }
+
+    private void setSurveyedGeneration(int generation) {
+        if (generation == idAllocator.getGeneration()) {
+            maintenance =
+                    maintenance.toBuilder().setSurveyedGeneration(generation).build();
+        }
+    }
+
+    private void clearSalvagedRanges(int generation) {
+        if (generation == idAllocator.getGeneration()) {
+            salvagedRanges.clearRanges();
         }
     }
 

@@ -6,6 +6,8 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.recovery.RecoveryDecision.CloseFile;
+import io.leasefs.metadata.replica.ChunkScan;
+import io.leasefs.metadata.replica.ScanScheduler;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ReportStream;
 import io.leasefs.metadata.wire.ChunkServerRecord;
@@ -19,15 +21,12 @@ final class AcceptedLoss {
     private static final long MEASUREMENT_INTERVAL_NANOS = 1_000_000_000;
     private static final String REMEDY = "Restore them, or run `leasefs admin declare-dead` first.";
 
-    /** A scan gives up after 16 unreadable blocks in each MiB, and the next one tries the other blocks first. */
-    private static final int REQUIRED_SCAN_COUNT = 17;
-
     /**
      * A restart or a fault of a disk voids a server's scans. It either forgets which blocks have failed, or takes intact ones for
      * failed and tries them last.
      */
-    private record ScannedReplica(ReportStream stream, int chunkIndex, int diskFaultCount) {
-        ScannedReplica(ReportStream stream, int chunkIndex) {
+    private record ScanKey(ReportStream stream, int chunkIndex, int diskFaultCount) {
+        ScanKey(ReportStream stream, int chunkIndex) {
             this(stream, chunkIndex, stream.getServer().getDiskFaultCount());
         }
 
@@ -36,12 +35,13 @@ final class AcceptedLoss {
         }
     }
 
-    private final Multiset<ScannedReplica> scans = HashMultiset.create();
+    private final Multiset<ScanKey> scans = HashMultiset.create();
 
     /** The scans since the answers last allowed {@link #maxLength}. No heartbeat shows a brief outage that made them shorter. */
-    private final Multiset<ScannedReplica> scansBelowMaxLength = HashMultiset.create();
+    private final Multiset<ScanKey> scansBelowMaxLength = HashMultiset.create();
 
     private final LeaderScope scope;
+    private final ScanScheduler scanScheduler;
     private final FileInode file;
     private SealedPrefix prefix;
     private SealedFlushPointSearch search;
@@ -49,23 +49,20 @@ final class AcceptedLoss {
     /** The greatest length that the answers about the open chunks have allowed at any time. */
     private long maxLength;
 
-    AcceptedLoss(LeaderScope scope, FileInode file) {
+    AcceptedLoss(LeaderScope scope, ScanScheduler scanScheduler, FileInode file) {
+        this.scanScheduler = scanScheduler;
         this.scope = scope;
         this.file = file;
         prefix = new SealedPrefix(file.extents().getLength(), 0, false);
-        search = new SealedFlushPointSearch(scope, file, prefix.endOffset());
-    }
-
-    void recordAnswer(FenceResult answer) {
-        search.recordAnswer(answer);
+        search = new SealedFlushPointSearch(scope, scanScheduler, file, prefix.endOffset());
     }
 
     /** Counts an answer about an open chunk if its scan met a read error. */
     void recordScan(ReportStream stream, FenceResult answer) {
-        scans.elementSet().removeIf(ScannedReplica::isOutdated);
-        scansBelowMaxLength.elementSet().removeIf(ScannedReplica::isOutdated);
+        scans.elementSet().removeIf(ScanKey::isOutdated);
+        scansBelowMaxLength.elementSet().removeIf(ScanKey::isOutdated);
         if (answer.getDamage().getHasReadError()) {
-            var replica = new ScannedReplica(stream, answer.getChunkIndex());
+            var replica = new ScanKey(stream, answer.getChunkIndex());
             scans.add(replica);
             scansBelowMaxLength.add(replica);
         }
@@ -91,7 +88,7 @@ final class AcceptedLoss {
         long previousEndOffset = prefix.endOffset();
         prefix = SealedPrefix.measurePrefix(scope, file);
         if (prefix.endOffset() != previousEndOffset) {
-            search = new SealedFlushPointSearch(scope, file, prefix.endOffset());
+            search = new SealedFlushPointSearch(scope, scanScheduler, file, prefix.endOffset());
         }
     }
 
@@ -126,15 +123,15 @@ final class AcceptedLoss {
                         .formatted(recovery.getChunkIndex(), joinNames(responsiveNames));
             }
             for (ReportStream stream : recovery.listRescanningMembers()) {
-                int scanCount = (wasLonger ? scansBelowMaxLength : scans)
-                        .count(new ScannedReplica(stream, recovery.getChunkIndex()));
-                if (scanCount < REQUIRED_SCAN_COUNT) {
+                int scanCount =
+                        (wasLonger ? scansBelowMaxLength : scans).count(new ScanKey(stream, recovery.getChunkIndex()));
+                if (scanCount < ChunkScan.REQUIRED_SCAN_COUNT) {
                     return "Chunk server %s may find more packets among the unreadable blocks of chunk %d. It has finished %d of %d scans."
                             .formatted(
                                     stream.getServer().getHello().getName(),
                                     recovery.getChunkIndex(),
                                     scanCount,
-                                    REQUIRED_SCAN_COUNT);
+                                    ChunkScan.REQUIRED_SCAN_COUNT);
                 }
             }
             List<String> silentNames = recovery.listUnansweredServers(false);

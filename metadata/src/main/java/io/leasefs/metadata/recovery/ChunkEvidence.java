@@ -8,7 +8,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /**
@@ -127,20 +126,6 @@ record ChunkEvidence(int chunkIndex, List<FenceResult> answers, boolean isComple
                 .mapToLong(Progress::getFlushPoint)
                 .max()
                 .orElse(0);
-    }
-
-    /**
-     * Returns the end of {@link #selectExtent}, if a damaged sealed replica may have an intact packet there that its search
-     * has skipped, and {@code probedOffsets} lacks it.
-     */
-    OptionalLong findProbeOffset(List<Long> probedOffsets) {
-        long offset = selectExtent().getEndOffset();
-        boolean mayBeSkipped = streamReplicas()
-                .anyMatch(answer -> answer.getSealedEndOffset() > offset
-                        && answer.getDurable().getEndOffset() != offset
-                        && answer.getDamage().getLaterExtentsList().stream()
-                                .noneMatch(extent -> extent.getEndOffset() == offset));
-        return mayBeSkipped && !probedOffsets.contains(offset) ? OptionalLong.of(offset) : OptionalLong.empty();
     }
 
     private static boolean hasPacketsAfter(ReplicaDamage damage, long offset) {

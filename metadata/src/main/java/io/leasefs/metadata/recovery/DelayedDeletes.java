@@ -50,24 +50,18 @@ public final class DelayedDeletes {
     }
 
     /** One answer suffices: a commit needs all three members, and one without the replica acknowledges nothing either. */
-    public void onFenceResults(ReportStream stream, FenceResults results) {
+    public void onFenceResults(FenceResults results) {
         for (DelayedEdit edit : List.copyOf(edits)) {
             for (FenceResult result : results.getResultsList()) {
                 var chunkId = new ChunkId(result.getFileId(), result.getChunkIndex());
                 UnfencedChunk chunk = edit.chunks.get(chunkId);
-                if (chunk != null && isResultOfPipeline(stream, result, chunk.getChunk())) {
+                // The fence of another creation attempt's replica stops no writer.
+                if (chunk != null && result.getPipelineId() == chunk.getChunk().getPipelineId()) {
                     edit.chunks.remove(chunkId);
                 }
             }
             advanceEdit(edit);
         }
-    }
-
-    /** The fence of another creation attempt's replica stops no writer. A release before 0.3.0 omits the pipeline id. */
-    private static boolean isResultOfPipeline(ReportStream stream, FenceResult result, AddChunk chunk) {
-        return result.hasPipelineId()
-                ? result.getPipelineId() == chunk.getPipelineId()
-                : chunk.getMemberStorageIdsList().contains(stream.getStorageId());
     }
 
     public void runPeriodicWork() {

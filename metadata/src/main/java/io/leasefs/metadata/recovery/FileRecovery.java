@@ -13,22 +13,20 @@ import io.leasefs.metadata.recovery.RecoveryDecision.CloseFile;
 import io.leasefs.metadata.recovery.RecoveryDecision.EndUnproven;
 import io.leasefs.metadata.recovery.RecoveryDecision.ReplicasLost;
 import io.leasefs.metadata.repair.CopyScheduler;
+import io.leasefs.metadata.replica.ScanScheduler;
 import io.leasefs.metadata.report.FlushTracker;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ReportStream;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.FinishRecovery;
-import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.AddChunk;
 import io.leasefs.protocol.wire.Alert;
 import io.leasefs.protocol.wire.ChunkSeal;
-import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.FenceResult;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.StuckRecovery;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -46,8 +44,6 @@ final class FileRecovery {
     private static final long ANSWER_TIMEOUT_NANOS = 1_000_000_000;
 
     private static final long ALERT_DELAY_NANOS = 2_000_000_000;
-    /** A chunk server that joined after the backup is unknown until it reconnects, which it tries every second. */
-    private static final long RESTORE_DELAY_NANOS = 2_000_000_000;
 
     private static final int MIN_HOLDER_COUNT = 2;
 
@@ -55,21 +51,22 @@ final class FileRecovery {
     private final FileInode file;
     private final FlushTracker flushes;
     private final long startNanos;
-    /** Null unless a raise of the generation started this recovery. */
-    private final @Nullable RestoredChunks restoredChunks;
 
     private final Int2ObjectLinkedOpenHashMap<ChunkRecovery> chunksByIndex = new Int2ObjectLinkedOpenHashMap<>(4);
     private final AcceptedLoss loss;
     private @Nullable RecoveryDecision decision;
     private boolean isEditInFlight;
 
-    FileRecovery(LeaderScope scope, FileInode file, RestoredChunks restoredChunks, FlushTracker flushes) {
+    FileRecovery(LeaderScope scope, FileInode file, ScanScheduler scans, FlushTracker flushes) {
         this.flushes = flushes;
         this.scope = scope;
         this.file = file;
-        this.restoredChunks = file.isRestored() ? restoredChunks : null;
-        loss = new AcceptedLoss(scope, file);
-        startNanos = scope.getNanos() + (this.restoredChunks == null ? 0 : RESTORE_DELAY_NANOS);
+
+        loss = new AcceptedLoss(scope, scans, file);
+        startNanos = scope.getNanos();
+        for (AddChunk chunk : file.getOpenChunks()) {
+            chunksByIndex.put(chunk.getChunkIndex(), new ChunkRecovery(scope, file.id(), file.epoch(), chunk));
+        }
     }
 
     long getEpoch() {
@@ -82,18 +79,7 @@ final class FileRecovery {
         // A report or an answer may have arrived since the last step.
         fenceChunks();
         StuckRecovery preview = previewDataLoss(path, isViewComplete);
-        if (!preview.getRefusal().isEmpty()) {
-            throw LeaseFsException.create(
-                    ErrorCode.REPLICA_UNAVAILABLE, "%s cannot be closed now. %s", path, preview.getRefusal());
-        }
-        if (preview.getAvailableLength() < minLength) {
-            throw LeaseFsException.create(
-                    ErrorCode.REPLICA_UNAVAILABLE,
-                    "%s was not closed, because only %d of the expected %d bytes are available now",
-                    path,
-                    preview.getAvailableLength(),
-                    minLength);
-        }
+        StuckFiles.checkAcceptable(preview, minLength);
         proposeFinish(requireNonNull(loss.decideClose(listEvidence())), true, callback);
     }
 
@@ -102,8 +88,6 @@ final class FileRecovery {
         if (chunk != null) {
             chunk.recordAnswer(stream, answer);
             loss.recordScan(stream, answer);
-        } else {
-            loss.recordAnswer(answer);
         }
     }
 
@@ -118,7 +102,7 @@ final class FileRecovery {
      * @param copies null while the view is incomplete
      */
     void advanceRecovery(@Nullable CopyScheduler copies, Runnable onCopyEnd) {
-        if (isEditInFlight || (restoredChunks != null && (copies == null || scope.getNanos() < startNanos))) {
+        if (isEditInFlight) {
             return;
         }
         fenceChunks();
@@ -134,16 +118,7 @@ final class FileRecovery {
         }
     }
 
-    /** Adapts the queries to the current reports, and sends the fences that are due. */
     private void fenceChunks() {
-        for (AddChunk chunk : file.getOpenChunks()) {
-            ChunkRecovery current = chunksByIndex.get(chunk.getChunkIndex());
-            if (restoredChunks != null) {
-                chunksByIndex.put(chunk.getChunkIndex(), restoredChunks.updateRecovery(file, chunk, current));
-            } else if (current == null) {
-                chunksByIndex.put(chunk.getChunkIndex(), new ChunkRecovery(scope, file.id(), file.epoch(), chunk));
-            }
-        }
         chunksByIndex.values().forEach(ChunkRecovery::fenceMembers);
     }
 
@@ -179,54 +154,20 @@ final class FileRecovery {
         boolean isReplicated = true;
         for (ChunkSeal seal : closeFile.seals()) {
             ChunkRecovery chunk = chunksByIndex.get(seal.getChunkIndex());
-            // The close may make uncommitted bytes visible. Those that all sealed replicas hold were visible in the
-            // lost log.
-            if (chunk.isSealedQuery()
-                    ? !chunk.excludeShortReplicas(seal)
-                    : seal.getEndOffset() > chunk.getSealedEndOffset()
-                            && (chunk.listHolders(seal).size() < MIN_HOLDER_COUNT
-                                    || (seal.getEndOffset() > replicatedEnd && !chunk.isAsDurableAsCommitted(seal)))) {
+            // The close may make uncommitted bytes visible.
+            if (chunk.listHolders(seal).size() < MIN_HOLDER_COUNT
+                    || (seal.getEndOffset() > replicatedEnd && !chunk.isAsDurableAsCommitted(seal))) {
                 isReplicated = false;
                 if (copies != null) {
-                    chunk.startCopy(file, seal, copies, onCopyEnd);
+                    chunk.startCopy(seal, copies, onCopyEnd);
                 }
             }
         }
         return isReplicated;
     }
 
-    /** Leaves out each chunk of a restored file that no server can have, because the lost log deleted it. Only a member that
-     * has survived without a replica suggests that. */
     private List<ChunkEvidence> listEvidence() {
-        if (restoredChunks == null) {
-            return chunksByIndex.values().stream()
-                    .map(ChunkRecovery::getEvidence)
-                    .toList();
-        }
-        List<ChunkEvidence> chunks = new ArrayList<>();
-        for (ChunkRecovery chunk : chunksByIndex.values()) {
-            var evidence = new ChunkEvidence(
-                    chunk.getChunkIndex(),
-                    chunk.getEvidence().answers(),
-                    listAwaitedServers(chunk).isEmpty());
-            if (evidence.hasReplica()
-                    || !evidence.isComplete()
-                    || evidence.answers().isEmpty()
-                    || chunk.hasSealedQuery()) {
-                chunks.add(evidence);
-            }
-        }
-        return chunks;
-    }
-
-    /** If a pipeline member lacks a restored chunk, the lost log may have moved that chunk to any server. */
-    private List<String> listAwaitedServers(ChunkRecovery chunk) {
-        List<String> memberNames = chunk.listAwaitedServers();
-        return restoredChunks == null
-                        || !memberNames.isEmpty()
-                        || chunk.getEvidence().countReplicas() >= (chunk.isSealedQuery() ? 1 : Protocols.REPLICA_COUNT)
-                ? memberNames
-                : restoredChunks.listUnreportedServers();
+        return chunksByIndex.values().stream().map(ChunkRecovery::getEvidence).toList();
     }
 
     /** Returns what {@link #acceptLoss} would keep of the file at {@code path}. The recovery must be waiting. */
@@ -248,17 +189,16 @@ final class FileRecovery {
 
     /** Returns why the recovery of the file at {@code path} waits. It must be waiting. */
     Alert describeWait(String path) {
-        // An operator may paste the command into a shell.
-        String argument = path.matches("[\\w./-]+") ? path : "'" + path.replace("'", "'\\''") + "'";
-        String acceptLoss = "`leasefs admin accept-data-loss " + argument
-                + "` closes the file with the available bytes, and `--dry-run` shows how many. `leasefs cat --prefix` reads the proven ones meanwhile.";
+        String acceptLoss = StuckFiles.describeRemedy(path);
         return switch (requireNonNull(decision)) {
             case AwaitMembers(int chunkIndex) ->
                 createAlert(
                         "recovery_waits_for_servers",
                         "The recovery of %s waits for %s, which may hold the longest replica of chunk %d."
                                 .formatted(
-                                        path, joinNames(listAwaitedServers(chunksByIndex.get(chunkIndex))), chunkIndex),
+                                        path,
+                                        joinNames(chunksByIndex.get(chunkIndex).listAwaitedServers()),
+                                        chunkIndex),
                         "Restore those servers and their offline disks. If a server is destroyed, run `leasefs admin remove-server NAME`; if a disk is, replace it. "
                                 + acceptLoss);
             case ReplicasLost(int chunkIndex) ->
@@ -302,14 +242,7 @@ final class FileRecovery {
                 .setAcceptsLoss(acceptsLoss);
         // A log of version 7 cannot hold the mark.
         finish.setIsEndUnproven(scope.state().getLogFormatVersion() >= LogFormat.VERSION_8
-                && (acceptsLoss
-                        || restoredChunks != null
-                        || !listEvidence().stream().allMatch(ChunkEvidence::hasContinuousReplica)));
-        if (restoredChunks != null) {
-            chunksByIndex
-                    .values()
-                    .forEach(chunk -> finish.putVersionsByChunkIndex(chunk.getChunkIndex(), chunk.getVersion()));
-        }
+                && (acceptsLoss || !listEvidence().stream().allMatch(ChunkEvidence::hasContinuousReplica)));
         scope.proposeEdit(Edit.newBuilder().setFinishRecovery(finish), response -> {
             isEditInFlight = false;
             decision = null;

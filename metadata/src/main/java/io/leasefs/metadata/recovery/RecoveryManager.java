@@ -4,6 +4,7 @@ import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.Lease;
 import io.leasefs.metadata.namespace.Namespace;
 import io.leasefs.metadata.repair.CopyScheduler;
+import io.leasefs.metadata.replica.ScanScheduler;
 import io.leasefs.metadata.report.FlushTracker;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ReportStream;
@@ -16,23 +17,21 @@ import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.FenceResult;
 import io.leasefs.protocol.wire.FenceResults;
 import io.leasefs.protocol.wire.MetadataResponse;
-import io.leasefs.protocol.wire.RecoveryPage;
 import io.leasefs.protocol.wire.StuckRecovery;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import java.util.PrimitiveIterator;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Drives the recovery of every file whose lease the log has revoked. A file advances when an answer or a copy arrives,
  * and on the lease clock otherwise. The files of one step share their fence messages and their log entry.
  */
-public final class RecoveryManager {
+public final class RecoveryManager implements StuckFiles {
     private static final int MAX_FILES_PER_STEP = 256;
     private static final int MAX_POLLED_FILES_PER_TICK = 2048;
     private static final int MAX_ALERT_COUNT = 20;
-    private static final int MAX_PAGE_BYTES = 128 << 10;
 
     private final LeaderScope scope;
     private final BooleanSupplier isViewComplete;
@@ -41,18 +40,22 @@ public final class RecoveryManager {
     private final PacedWork polls;
     private final Long2ObjectLinkedOpenHashMap<FileRecovery> recoveries = new Long2ObjectLinkedOpenHashMap<>();
     private final WorkQueue<Long> readyFileIds;
-    private final RestoredChunks restoredChunks;
+    private final ScanScheduler scans;
     private long startedCount;
     private boolean isClosed;
 
     /** Resumes the recoveries that earlier leaders left unfinished. */
     public RecoveryManager(
-            LeaderScope scope, BooleanSupplier isViewComplete, CopyScheduler copies, FlushTracker flushes) {
+            LeaderScope scope,
+            BooleanSupplier isViewComplete,
+            CopyScheduler copies,
+            ScanScheduler scans,
+            FlushTracker flushes) {
         this.scope = scope;
         this.isViewComplete = isViewComplete;
         this.copies = copies;
         this.flushes = flushes;
-        restoredChunks = new RestoredChunks(scope);
+        this.scans = scans;
         polls = new PacedWork(scope.loop(), this::pollFiles);
         readyFileIds = new WorkQueue<>(scope.loop(), MAX_FILES_PER_STEP, this::advanceRecovery);
         for (long fileId : scope.state().getOpenFiles().listFileIds(Lease.NO_SESSION_ID)) {
@@ -68,9 +71,9 @@ public final class RecoveryManager {
     /** Follows a committed change. {@code file} is null if the file is deleted. */
     public void onFileChanged(long fileId, @Nullable FileInode file) {
         FileRecovery recovery = recoveries.get(fileId);
-        if (file != null && file.isRecovering()) {
+        if (file != null && file.needsLeaseRecovery()) {
             if (recovery == null || recovery.getEpoch() != file.epoch()) {
-                recoveries.put(fileId, new FileRecovery(scope, file, restoredChunks, flushes));
+                recoveries.put(fileId, new FileRecovery(scope, file, scans, flushes));
                 startedCount++;
                 readyFileIds.addItem(fileId);
             }
@@ -110,7 +113,7 @@ public final class RecoveryManager {
         return !isClosed;
     }
 
-    /** Closes a file that is stuck in recovery with the available bytes, if they are at least {@code minLength}. */
+    @Override
     public void acceptDataLoss(FileInode file, long minLength, Consumer<MetadataResponse> callback)
             throws LeaseFsException {
         FileRecovery recovery = recoveries.get(file.id());
@@ -125,31 +128,24 @@ public final class RecoveryManager {
         recovery.acceptLoss(path, minLength, isViewComplete.getAsBoolean(), callback);
     }
 
-    public RecoveryPage listStuckRecoveries(long afterFileId) {
-        PrimitiveIterator.OfLong fileIds = recoveries
+    @Override
+    public LongStream streamStuckFileIds() {
+        return recoveries
                 .keySet()
                 .longStream()
-                .filter(fileId -> fileId > afterFileId && recoveries.get(fileId).isWaiting())
-                .sorted()
-                .iterator();
-        RecoveryPage.Builder page = RecoveryPage.newBuilder();
-        for (int pageBytes = 0; fileIds.hasNext() && pageBytes < MAX_PAGE_BYTES; ) {
-            long fileId = fileIds.nextLong();
-            StuckRecovery recovery =
-                    recoveries.get(fileId).previewDataLoss(describeFile(fileId), isViewComplete.getAsBoolean());
-            page.addRecoveries(recovery);
-            pageBytes += recovery.getSerializedSize();
-        }
-        return page.setHasMore(fileIds.hasNext()).build();
+                .filter(fileId -> recoveries.get(fileId).isWaiting());
+    }
+
+    @Override
+    public StuckRecovery previewDataLoss(long fileId) {
+        return recoveries.get(fileId).previewDataLoss(describeFile(fileId), isViewComplete.getAsBoolean());
     }
 
     public void describeRecoveries(ClusterStatus.Builder status) {
         status.getStorageBuilder()
                 .setRecoveringFileCount(recoveries.size())
                 .setStartedRecoveryCount(startedCount)
-                .setStuckRecoveryCount(recoveries.values().stream()
-                        .filter(FileRecovery::isWaiting)
-                        .count());
+                .setStuckRecoveryCount(streamStuckFileIds().count());
         recoveries.long2ObjectEntrySet().stream()
                 .filter(entry -> entry.getValue().isWaiting())
                 .limit(MAX_ALERT_COUNT)

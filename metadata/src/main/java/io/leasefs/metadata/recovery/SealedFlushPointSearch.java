@@ -1,42 +1,40 @@
 package io.leasefs.metadata.recovery;
 
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.replica.ChunkScan;
+import io.leasefs.metadata.replica.IntactExtents;
+import io.leasefs.metadata.replica.ScanScheduler;
 import io.leasefs.metadata.report.ChunkReplicas;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ReportStream;
-import io.leasefs.metadata.report.TrackedReplica;
 import io.leasefs.protocol.ChunkId;
-import io.leasefs.protocol.PipelineIds;
-import io.leasefs.protocol.wire.FenceResult;
-import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ReplicaState;
-import java.util.ArrayList;
+import io.leasefs.protocol.wire.ScanReplicas;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the last flush point within the sealed chunks of a file, which only their packets record. A file ends there if an
- * operator accepts the loss of every later flush point. It asks the holders of one chunk at a time, from {@code endOffset}
- * backwards.
+ * operator accepts the loss of every later flush point. It scans one chunk at a time, from {@code endOffset} backwards.
  */
 final class SealedFlushPointSearch {
-    private static final long ANSWER_TIMEOUT_NANOS = 5_000_000_000L;
+    private static final long RESCAN_INTERVAL_NANOS = 5_000_000_000L;
 
     private final LeaderScope scope;
+    private final ScanScheduler scheduler;
     private final FileInode file;
-    private final List<FenceResult> answers = new ArrayList<>();
-
-    private final List<Long> probeOffsets = new ArrayList<>();
 
     /** The end of the chunks that may still hold the flush point. */
     private long endOffset;
 
     private long flushPoint;
-    private @Nullable ChunkRecovery query;
+    private @Nullable ChunkScan scan;
 
-    SealedFlushPointSearch(LeaderScope scope, FileInode file, long endOffset) {
+    SealedFlushPointSearch(LeaderScope scope, ScanScheduler scheduler, FileInode file, long endOffset) {
         this.scope = scope;
+        this.scheduler = scheduler;
         this.file = file;
         this.endOffset = endOffset;
     }
@@ -54,59 +52,47 @@ final class SealedFlushPointSearch {
         return file.extents().findChunk(endOffset - 1);
     }
 
-    void recordAnswer(FenceResult answer) {
-        // An answer about a pipeline belongs to the fence of an unknown replica with this chunk id.
-        if (query == null
-                || query.getChunkIndex() != answer.getChunkIndex()
-                || !answer.getIsPresent()
-                || answer.getPipelineId() != PipelineIds.MATCH_BY_VERSION) {
-            return;
-        }
-        answers.add(answer.toBuilder().clearIsContinuous().build());
-        Progress extent = new ChunkEvidence(answer.getChunkIndex(), answers, false).selectExtent();
-        if (extent.getEndOffset() < endOffset) {
-            return;
-        }
-        // Only a server of an earlier release exceeds the query's limit. The chunk's end is then the best estimate,
-        // because a recovery cuts at a flush point.
-        flushPoint = Math.min(extent.getFlushPoint(), endOffset);
-        endOffset = file.extents().getStartOffset(answer.getChunkIndex());
-        query = null;
-        answers.clear();
-        probeOffsets.clear();
-    }
-
     void advanceSearch() {
         if (isFinished()) {
             return;
         }
-        if (query == null || !query.expectsAnswer(ANSWER_TIMEOUT_NANOS)) {
-            int chunkIndex = getChunkIndex();
-            new ChunkEvidence(chunkIndex, answers, false)
-                    .findProbeOffset(probeOffsets)
-                    .ifPresent(probeOffsets::add);
-            answers.clear();
-            query = ChunkRecovery.createSealedQuery(
-                    scope,
-                    new ChunkId(file.id(), chunkIndex),
-                    file.extents().getVersion(chunkIndex),
-                    listHolders(chunkIndex));
-            // A replica is longer than its chunk if a recovery has cut the chunk, or a restore has kept all packets.
-            query.limitFlushPoint(endOffset);
-            query.addProbeOffsets(probeOffsets);
+        int chunkIndex = getChunkIndex();
+        if (scan == null) {
+            // A replica is longer than its chunk if a recovery has cut the chunk.
+            ScanReplicas request = ScanReplicas.newBuilder()
+                    .setFileId(file.id())
+                    .setChunkIndex(chunkIndex)
+                    .setMaxFlushPoint(endOffset)
+                    .build();
+            scan = new ChunkScan(scope, scheduler, request, this::advanceSearch);
         }
-        query.fenceMembers();
+        ChunkScan chunkScan = scan;
+        chunkScan.updateScans(listSealedVersions(chunkIndex));
+        List<ChunkScan.Source> sources = chunkScan
+                .streamSources()
+                .filter(source -> source.replica().getIsSealed())
+                .toList();
+        var extents = new IntactExtents(sources);
+        long startOffset = file.extents().getStartOffset(chunkIndex);
+        if (extents.findContiguousEnd(startOffset) < endOffset) {
+            sources.forEach(source -> chunkScan.requestRescan(source.stream(), RESCAN_INTERVAL_NANOS));
+            return;
+        }
+        flushPoint = extents.findLastFlushPoint(endOffset);
+        endOffset = startOffset;
+        scan = null;
+        advanceSearch();
     }
 
-    /** Includes the holders of corrupt replicas, whose intact packets may cover the chunk together. */
-    private List<ReportStream> listHolders(int chunkIndex) {
+    /** Includes the corrupt replicas, whose intact packets may cover the chunk together. */
+    private ListMultimap<ReportStream, Long> listSealedVersions(int chunkIndex) {
+        long version = file.extents().getVersion(chunkIndex);
         ChunkReplicas replicas = scope.replicas().getReplicas(new ChunkId(file.id(), chunkIndex));
-        return Stream.concat(
-                        replicas.sealedHolders().stream(),
-                        replicas.trackedReplicas().stream()
-                                .filter(replica -> replica.getState() == ReplicaState.CORRUPT)
-                                .map(TrackedReplica::stream))
-                .distinct()
-                .toList();
+        ListMultimap<ReportStream, Long> versionsByHolder = LinkedListMultimap.create();
+        replicas.sealedHolders().forEach(holder -> versionsByHolder.put(holder, version));
+        replicas.trackedReplicas().stream()
+                .filter(replica -> replica.getState() == ReplicaState.CORRUPT && replica.getVersion() == version)
+                .forEach(replica -> versionsByHolder.put(replica.stream(), version));
+        return versionsByHolder;
     }
 }

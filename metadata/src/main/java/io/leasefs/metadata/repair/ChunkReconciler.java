@@ -1,7 +1,5 @@
 package io.leasefs.metadata.repair;
 
-import static io.leasefs.metadata.namespace.IdAllocator.getEpochGeneration;
-import static io.leasefs.protocol.ChunkVersions.DELETED_FILE_VERSION;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -13,6 +11,7 @@ import io.leasefs.metadata.report.ReportStream;
 import io.leasefs.metadata.report.ServerState;
 import io.leasefs.metadata.report.TrackedReplica;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.ChunkVersion;
 import io.leasefs.protocol.PipelineIds;
 import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ReplicaState;
@@ -37,7 +36,7 @@ final class ChunkReconciler {
     private final SourceRetention retention;
     private final CopyPlanner copyPlanner;
     private final Rebalancer rebalancer;
-    private final UnknownReplicas unknown;
+    private final UnknownReplicaHandler unknown;
 
     ChunkReconciler(
             LeaderScope scope,
@@ -46,7 +45,7 @@ final class ChunkReconciler {
             PendingDeletes deletes,
             CopyPlanner copyPlanner,
             Rebalancer rebalancer,
-            UnknownReplicas unknown) {
+            UnknownReplicaHandler unknown) {
         this.scope = scope;
         this.isViewComplete = isViewComplete;
         this.queue = queue;
@@ -73,8 +72,8 @@ final class ChunkReconciler {
         } else if (chunkId.chunkIndex() >= file.chunkCount()) {
             unknownReplicas = replicas.trackedReplicas();
             removeUnloggedReplicas(chunkId, file, unknownReplicas);
-            unknown.skipLostChunk(chunkId, file, unknownReplicas);
-        } else if (file.findOpenChunk(chunkId.chunkIndex()) == null) {
+
+        } else if (file.isChunkSealed(chunkId.chunkIndex())) {
             var chunk = new SealedChunkState(scope.term().getGeneration(), file, chunkId.chunkIndex(), replicas);
             unknownReplicas = chunk.unknownReplicas;
             sealReplicas(chunkId, chunk);
@@ -82,9 +81,8 @@ final class ChunkReconciler {
                 removeExcessReplicas(chunkId, chunk);
                 copyPlanner.updateQueue(chunkId, chunk, mayCopy);
             }
-        } else {
+        } else if (file.findOpenChunk(chunkId.chunkIndex()) != null) {
             removeUnmatchedReplicas(chunkId, file, replicas.trackedReplicas());
-            unknown.fenceOtherPipelines(chunkId, file, replicas.trackedReplicas());
         }
         unknown.updateChunk(chunkId, unknownReplicas);
     }
@@ -93,10 +91,14 @@ final class ChunkReconciler {
         for (TrackedReplica replica : replicas.trackedReplicas()) {
             // A fence, unlike a delete, needs no complete view and tells the writer that its lease is lost.
             if (replica.getState() == ReplicaState.UNSEALED
-                    && replica.getVersion() != DELETED_FILE_VERSION
+                    && !replica.getChunkVersion().isOfDeletedFile()
                     && replica.stream().isResponsive()) {
                 scope.commands()
-                        .addFence(replica.stream(), chunkId, replica.report().getPipelineId(), DELETED_FILE_VERSION);
+                        .addFence(
+                                replica.stream(),
+                                chunkId,
+                                replica.report().getPipelineId(),
+                                ChunkVersion.DELETED_FILE.value());
             }
         }
         if (isViewComplete.getAsBoolean()) {
@@ -136,7 +138,6 @@ final class ChunkReconciler {
         for (TrackedReplica replica : replicas) {
             if (file.hasEpochEnded(replica.getVersion())) {
                 removeEmptyReplica(chunkId, replica);
-                unknown.fenceIfWritten(chunkId, replica);
             }
         }
     }
@@ -162,7 +163,7 @@ final class ChunkReconciler {
                 // A lost log batch marks every open replica of its disk as damaged, also an empty one.
                 && replica.report().getDurable().equals(Progress.getDefaultInstance())
                 && replica.report().getPipelineId() != PipelineIds.ANY_REPLICA
-                && getEpochGeneration(replica.getVersion()) == scope.term().getGeneration()) {
+                && replica.getChunkVersion().getGeneration() == scope.term().getGeneration()) {
             if (replica.isDuplicate()) {
                 deletes.requestDelete(replica);
             } else {
@@ -191,8 +192,7 @@ final class ChunkReconciler {
                     .setVersion(chunk.version)
                     .setStartOffset(chunk.startOffset)
                     .setEndOffset(chunk.endOffset)
-                    .setReportedEndOffset(redundantEndOffset)
-                    .setKeepsExtent(chunk.mayBeShortened);
+                    .setReportedEndOffset(redundantEndOffset);
             scope.commands().addCommand(stream, command -> command.addSeals(seal));
         }
     }

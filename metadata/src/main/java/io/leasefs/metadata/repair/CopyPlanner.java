@@ -187,14 +187,9 @@ final class CopyPlanner {
             return;
         }
         List<ServerState> excludedServers = new ArrayList<>();
-        for (TrackedReplica replica : chunk.unknownReplicas) {
-            if (!replica.isKeptWhenDisplaced()) {
-                excludedServers.add(replica.stream().getServer());
-            }
-        }
+
         for (TrackedReplica replica : Iterables.concat(chunk.invalidReplicas, chunk.unsealedReplicas)) {
-            if (deletes.isPending(replica.stream().getStorageId(), chunkId)
-                    || (!replica.isKeptWhenDisplaced() && retention.overlapsMissingChunk(chunk.file, replica))) {
+            if (deletes.isPending(replica.stream().getStorageId(), chunkId)) {
                 excludedServers.add(replica.stream().getServer());
             }
         }

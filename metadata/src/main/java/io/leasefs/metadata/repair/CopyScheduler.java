@@ -5,7 +5,6 @@ import io.leasefs.metadata.repair.CopyRequest.Source;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ReportStream;
 import io.leasefs.metadata.report.ServerState;
-import io.leasefs.protocol.ChunkVersions;
 import io.leasefs.protocol.PipelineIds;
 import io.leasefs.protocol.wire.CopyReplica;
 import io.leasefs.protocol.wire.CopyResult;
@@ -113,8 +112,7 @@ public final class CopyScheduler {
             command.addSources(CopySource.newBuilder()
                     .setEndpoint(source.server().getReadEndpoint())
                     .setChunkIndex(source.chunkIndex())
-                    .setVersion(source.version())
-                    .setExtendsCopy(sources.contains(source) && mayExceedExtent(source, request.command())));
+                    .setVersion(source.version()));
         }
         if (!scope.commands().addCommand(target.getStream(), message -> message.addCopies(command))) {
             return false;
@@ -131,14 +129,6 @@ public final class CopyScheduler {
         attempts.recordStart();
         issuedCount++;
         return true;
-    }
-
-    /** Returns whether {@code source} may hold bytes of its chunk that only a lost part of the log, or another backup, lists. */
-    private boolean mayExceedExtent(Source source, CopyReplica command) {
-        return command.getPipelineId() == PipelineIds.SEALED_COPY
-                && source.chunkIndex() == command.getChunkIndex()
-                && source.version() == command.getVersion()
-                && ChunkVersions.getGeneration(source.version()) < scope.term().getGeneration();
     }
 
     public void handleResult(CopyResult result) {

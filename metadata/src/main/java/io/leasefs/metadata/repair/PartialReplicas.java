@@ -1,12 +1,10 @@
 package io.leasefs.metadata.repair;
 
-import static io.leasefs.metadata.namespace.IdAllocator.getEpochGeneration;
-import static io.leasefs.protocol.ChunkVersions.areOfDifferentLeases;
-
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.SealedExtents;
 import io.leasefs.metadata.report.ReplicaIndex;
 import io.leasefs.metadata.report.TrackedReplica;
+import io.leasefs.protocol.ChunkVersion;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ReplicaState;
@@ -104,7 +102,7 @@ public final class PartialReplicas {
         return !extents.isEmpty(chunkIndex)
                 && extent.getStartOffset() < extents.getEndOffset(chunkIndex)
                 && extent.getEndOffset() > extents.getStartOffset(chunkIndex)
-                && hasSameWriter(replica, chunkIndex, extents.getVersion(chunkIndex));
+                && hasSameWriter(replica, chunkIndex, ChunkVersion.of(extents.getVersion(chunkIndex)));
     }
 
     /**
@@ -112,17 +110,15 @@ public final class PartialReplicas {
      * cut the file. A replica with the epoch before the chunk's version has missed the fence, or is from a writer that
      * closed the file and left no such bytes. If a fence gave it that epoch, it is from an earlier recovery.
      */
-    private static boolean hasSameWriter(TrackedReplica replica, int chunkIndex, long version) {
+    private static boolean hasSameWriter(TrackedReplica replica, int chunkIndex, ChunkVersion version) {
         if (replica.getState() == ReplicaState.SEALED
-                || getEpochGeneration(replica.getVersion()) != getEpochGeneration(version)) {
+                || replica.getChunkVersion().isOfOtherHistory(version)) {
             return false;
         }
-        if (replica.report().getChunkIndex() == chunkIndex) {
-            return !areOfDifferentLeases(replica.getVersion(), version);
-        }
-        return replica.getState() != ReplicaState.CORRUPT
-                && (replica.getVersion() == version
-                        || (replica.getVersion() == version - 1
-                                && replica.report().getHasWriterVersion()));
+        return replica.report().getChunkIndex() == chunkIndex
+                || (replica.getState() != ReplicaState.CORRUPT
+                        && (replica.getChunkVersion().equals(version)
+                                || (replica.getChunkVersion().equals(version.getRecoveredEpoch())
+                                        && replica.report().getHasWriterVersion())));
     }
 }

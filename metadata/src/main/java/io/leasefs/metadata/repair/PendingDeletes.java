@@ -21,7 +21,7 @@ import java.util.function.Consumer;
  * Otherwise a delayed delete and a second delete on another server would leave two of four replicas. A pending delete is
  * therefore remembered after its connection closes, until the server's next stream has been live for 5 s.
  */
-final class PendingDeletes {
+public final class PendingDeletes {
     private static final int MAX_PENDING_PER_SERVER = 1024;
     private static final long RETRY_TIMEOUT_NANOS = 5_000_000_000L;
 
@@ -29,7 +29,7 @@ final class PendingDeletes {
     private final Long2ObjectLinkedOpenHashMap<ServerDeletes> deletesByStorageId = new Long2ObjectLinkedOpenHashMap<>();
     private long issuedCount;
 
-    PendingDeletes(LeaderScope scope) {
+    public PendingDeletes(LeaderScope scope) {
         this.scope = scope;
     }
 
@@ -53,7 +53,7 @@ final class PendingDeletes {
      * Sends a delete for the reported replica. If its server has another replica of the chunk by then, that one is
      * treated as a duplicate.
      */
-    void requestDelete(TrackedReplica replica) {
+    public void requestDelete(TrackedReplica replica) {
         ReplicaReport report = replica.report();
         var chunkId = new ChunkId(report.getFileId(), report.getChunkIndex());
         DeleteReplica.Builder command =

@@ -11,10 +11,7 @@ import io.leasefs.metadata.work.PacedWork;
 import io.leasefs.metadata.work.WorkQueue;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Protocols;
-import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ClusterStatus;
-import io.leasefs.protocol.wire.ErrorCode;
-import io.leasefs.protocol.wire.FenceResults;
 import io.leasefs.protocol.wire.FileLease;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.ReplicaState;
@@ -48,8 +45,7 @@ public final class RepairManager implements LocationSweeper.FindingListener {
     private final ChunkReconciler reconciler;
     private final Rebalancer rebalancer;
     private final DelayedCloses delayedCloses;
-    private final UnknownReplicas unknownReplicas;
-    private final ShortReplicas shortReplicas;
+
     private final WorkQueue<ChunkId> changedChunks;
     private final PacedWork queueVisits;
     private final PacedWork deletedFileVisits;
@@ -60,15 +56,16 @@ public final class RepairManager implements LocationSweeper.FindingListener {
             BooleanSupplier isViewComplete,
             LocationSweeper sweeper,
             CopyScheduler copies,
-            BooleanSupplier hasSpaceToDrain) {
+            BooleanSupplier hasSpaceToDrain,
+            PendingDeletes deletes,
+            UnknownReplicaHandler unknownReplicas) {
         this.scope = scope;
         this.isViewComplete = isViewComplete;
         this.sweeper = sweeper;
         deletedFiles = new DeletedFileQueue(scope.replicas());
-        deletes = new PendingDeletes(scope);
+        this.deletes = deletes;
         rebalancer = new Rebalancer(scope, copies, deletes);
-        unknownReplicas = new UnknownReplicas(scope, deletes);
-        shortReplicas = new ShortReplicas(scope);
+
         var copyPlanner = new CopyPlanner(
                 scope,
                 isViewComplete,
@@ -135,10 +132,6 @@ public final class RepairManager implements LocationSweeper.FindingListener {
         markChanged(chunkId);
     }
 
-    public void onSealedExtents(ReportStream stream, FenceResults results) {
-        shortReplicas.checkExtents(stream, results);
-    }
-
     /** Reports a chunk that the log has just sealed, cut or deleted. */
     public void onChunkChanged(ChunkId chunkId) {
         if (isViewComplete.getAsBoolean()) {
@@ -175,7 +168,7 @@ public final class RepairManager implements LocationSweeper.FindingListener {
 
     public void runPeriodicWork() {
         deletes.expireDeletes();
-        shortReplicas.retryChecks();
+
         if (!isViewComplete.getAsBoolean()) {
             return;
         }
@@ -189,22 +182,10 @@ public final class RepairManager implements LocationSweeper.FindingListener {
         }
     }
 
-    /** Starts to delete the unknown replicas that remain from lost metadata. */
-    public void deleteUnknownReplicas() throws LeaseFsException {
-        if (!isViewComplete.getAsBoolean()) {
-            throw LeaseFsException.create(
-                    ErrorCode.INVALID_ARGUMENT, "the view is incomplete; see `leasefs admin status`");
-        }
-        unknownReplicas.scheduleDeletion();
-    }
-
     public void describeRepair(ClusterStatus.Builder status) {
         rebalancer.describeRebalance(status);
         long missingCount = queue.countChunks(0);
-        long unknownCount = unknownReplicas.getReplicaCount()
-                + scope.directory().getServers().stream()
-                        .mapToLong(server -> server.getStream().getUntrackedReplicaCount())
-                        .sum();
+
         status.getStorageBuilder()
                 .setMissingChunkCount(missingCount)
                 .setSingleReplicaChunkCount(queue.countChunks(1))
@@ -214,8 +195,6 @@ public final class RepairManager implements LocationSweeper.FindingListener {
                         + queue.countChunks(RepairQueue.SINGLE_DOMAIN_LEVEL)
                         + queue.countChunks(RepairQueue.OFFLINE_DISK_LEVEL))
                 .setPendingDeleteCount(deletes.countPendingDeletes() + deletedFiles.getFileCount())
-                .setUnknownReplicaCount(unknownCount)
-                .setUncheckedServerCount(shortReplicas.countUncheckedServers())
                 .setIssuedDeleteCount(deletes.getIssuedCount());
         if (missingCount > 0) {
             status.addAlerts(
@@ -224,13 +203,6 @@ public final class RepairManager implements LocationSweeper.FindingListener {
                             missingCount + " chunks have no current replica, among them chunks of "
                                     + Alerts.joinNames(sampleFilesWithMissingChunks()) + ".",
                             "Restore the dead chunk servers. `leasefs fsck` lists the affected files; `leasefs rm --permanent` or `leasefs trash empty` gives one up."));
-        }
-        if (unknownCount > 0) {
-            status.addAlerts(
-                    createAlert(
-                            "unknown_replicas",
-                            unknownCount + " replicas belong to chunks that the metadata log never issued.",
-                            "They remain from lost metadata, and are kept. Once they are not needed, free their space with `leasefs admin delete-unknown-replicas`."));
         }
     }
 

@@ -1,9 +1,7 @@
 package io.leasefs.metadata.repair;
 
-import static io.leasefs.metadata.namespace.IdAllocator.getEpochGeneration;
-import static io.leasefs.protocol.ChunkVersions.areOfDifferentLeases;
-
 import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.replica.ReplicaClass;
 import io.leasefs.metadata.report.ChunkReplicas;
 import io.leasefs.metadata.report.ReportStream;
 import io.leasefs.metadata.report.TrackedReplica;
@@ -15,7 +13,6 @@ import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ReplicaState;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** The reported replicas of one sealed chunk, classified against the log. */
 final class SealedChunkState {
@@ -27,9 +24,6 @@ final class SealedChunkState {
     final long startOffset;
     final long endOffset;
     final int requiredCount;
-
-    /** Whether the file has an epoch of a later generation than the chunk, so that a restore may have shortened its extent. */
-    final boolean mayBeShortened;
 
     /** The holders of an empty chunk in the location table, which does not keep their versions. */
     final List<ReportStream> unclassifiedHolders = new ArrayList<>();
@@ -49,7 +43,7 @@ final class SealedChunkState {
     /** Stale and corrupt replicas, and sealed replicas of an empty chunk. */
     final List<TrackedReplica> invalidReplicas = new ArrayList<>();
 
-    /** Replicas that a lost part of the log may have issued, or of whose bytes it may have listed more. Only an operator deletes them. */
+    /** Replicas of {@link ReplicaClass#OTHER_HISTORY}. */
     final List<TrackedReplica> unknownReplicas = new ArrayList<>();
 
     SealedChunkState(int currentGeneration, FileInode file, int chunkIndex, ChunkReplicas replicas) {
@@ -66,38 +60,24 @@ final class SealedChunkState {
                 (holder.getServer().isDecommissioned() ? drainingHolders : currentHolders).add(holder);
             }
         }
-        int generation = getEpochGeneration(isEmpty ? file.epoch() : version);
-        mayBeShortened = generation < getEpochGeneration(file.epoch());
         for (TrackedReplica replica : replicas.trackedReplicas()) {
-            ReplicaState state = replica.getState();
-            boolean mayBeCurrent = state == ReplicaState.UNSEALED || (state == ReplicaState.SEALED && !isEmpty);
-            // The log has no version of an empty chunk, and a lost log may have given its id to another file's chunk.
-            boolean mayBeOfLostFile = getEpochGeneration(replica.getVersion()) < currentGeneration
-                    && replica.hasData()
-                    && (isEmpty || areOfDifferentLeases(replica.getVersion(), version));
-            if (mayBeOfLostFile
-                    || getEpochGeneration(replica.getVersion()) != generation
-                    || (state == ReplicaState.SEALED && !isEmpty && replica.getVersion() != version)
-                    || (areOfDifferentLeases(replica.getVersion(), version)
-                            && replica.report().getDurable().getEndOffset() > 0)
-                    || (!mayBeCurrent && mayHoldUnlistedBytes(replica))) {
-                unknownReplicas.add(replica);
-            } else if (!mayBeCurrent) {
-                invalidReplicas.add(replica);
-            } else {
-                if (state == ReplicaState.UNSEALED) {
+            switch (ReplicaClass.classifyReplica(currentGeneration, file, replica)) {
+                case OTHER_HISTORY -> unknownReplicas.add(replica);
+                case INVALID -> invalidReplicas.add(replica);
+                case CURRENT -> addIfExpected(replica);
+                case UNSEALED -> {
                     unsealedReplicas.add(replica);
-                }
-                boolean isKnownShort = state == ReplicaState.UNSEALED
-                        && !replica.report().getHasWriterVersion()
-                        && replica.hasData()
-                        && !isCoveredBy(replica);
-                if (replica.getVersion() == version
-                        && !isKnownShort
-                        && replica.stream().getServer().isMember()) {
-                    expectedReplicas.add(replica);
+                    if (replica.report().getHasWriterVersion() || !replica.hasData() || isCoveredBy(replica)) {
+                        addIfExpected(replica);
+                    }
                 }
             }
+        }
+    }
+
+    private void addIfExpected(TrackedReplica replica) {
+        if (replica.getVersion() == version && replica.stream().getServer().isMember()) {
+            expectedReplicas.add(replica);
         }
     }
 
@@ -108,30 +88,14 @@ final class SealedChunkState {
                 || !expectedReplicas.containsAll(unsealedReplicas);
     }
 
-    /**
-     * Returns whether {@code replica} may hold bytes that a restore has cut off, and that the current replicas lack. A seal
-     * and a copy keep such bytes, so a replica that was sealed with the logged version holds no others.
-     */
-    boolean mayHoldUnlistedBytes(TrackedReplica replica) {
-        if (!mayBeShortened || !replica.hasData()) {
-            return false;
-        }
-        if (replica.getState() == ReplicaState.CORRUPT) {
-            return replica.getVersion() != version;
-        }
-        Progress extent = replica.getPossibleExtent();
-        return extent.getStartOffset() < startOffset || extent.getEndOffset() > endOffset;
-    }
-
-    /** Returns the duplicates with the logged version that a replica of another generation or lease has displaced. */
+    /** Returns the duplicates with the logged version that a replica of another history has displaced. */
     List<TrackedReplica> listDisplacedReplicas() {
-        return Stream.concat(invalidReplicas.stream(), unknownReplicas.stream())
+        return invalidReplicas.stream()
                 .filter(replica -> replica.isDuplicate() && replica.getVersion() == version)
                 .filter(replica -> unknownReplicas.stream()
                         .anyMatch(primary -> primary.stream() == replica.stream()
                                 && !primary.isDuplicate()
-                                && (getEpochGeneration(primary.getVersion()) != getEpochGeneration(version)
-                                        || areOfDifferentLeases(primary.getVersion(), version))))
+                                && primary.getChunkVersion().isOfOtherHistory(replica.getChunkVersion())))
                 .toList();
     }
 

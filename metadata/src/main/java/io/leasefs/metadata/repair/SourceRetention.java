@@ -14,11 +14,11 @@ import java.util.List;
  * Protects the {@link PartialReplicas} of other chunks. After a recovery, the only three copies of an acknowledged byte may
  * be outside the extent that was sealed for their chunk.
  */
-final class SourceRetention {
+public final class SourceRetention {
     private final LeaderScope scope;
     private final PendingDeletes deletes;
 
-    SourceRetention(LeaderScope scope, PendingDeletes deletes) {
+    public SourceRetention(LeaderScope scope, PendingDeletes deletes) {
         this.scope = scope;
         this.deletes = deletes;
     }
@@ -33,13 +33,11 @@ final class SourceRetention {
 
     /** An unsealed replica with another version gets the seal first, because only the next report shows its extent. */
     boolean mayDelete(SealedChunkState chunk, TrackedReplica replica) {
-        return !hasOutdatedReport(chunk, replica)
-                && !chunk.mayHoldUnlistedBytes(replica)
-                && !overlapsUnderReplicatedChunk(chunk.file, replica, 0);
+        return !hasOutdatedReport(chunk, replica) && !overlapsUnderReplicatedChunk(chunk.file, replica, 0);
     }
 
     /** Returns whether {@code replica} holds bytes of any chunk, its own included, that lacks three confirmed holders. */
-    boolean isNeededSource(FileInode file, TrackedReplica replica) {
+    public boolean isNeededSource(FileInode file, TrackedReplica replica) {
         int chunkIndex = replica.report().getChunkIndex();
         return overlapsUnderReplicatedChunk(file, replica, 0)
                 || (PartialReplicas.isSource(replica, file.extents(), chunkIndex)
@@ -60,16 +58,10 @@ final class SourceRetention {
      * chunk of these only if that has it on three servers.
      */
     boolean maySeal(SealedChunkState chunk, TrackedReplica replica) {
-        return (replica.report().getHasWriterVersion() && !chunk.mayBeShortened)
+        return replica.report().getHasWriterVersion()
                 || !chunk.isCoveredBy(replica)
                 || !overlapsUnderReplicatedChunk(
                         chunk.file, replica, replica.report().getChunkIndex());
-    }
-
-    /** Returns whether {@code replica} may hold bytes of another chunk that has no confirmed holder. */
-    boolean overlapsMissingChunk(FileInode file, TrackedReplica replica) {
-        return PartialReplicas.streamOverlappedChunks(replica, file.extents())
-                .anyMatch(chunkIndex -> countConfirmedHolders(file, chunkIndex) == 0);
     }
 
     private int countConfirmedHolders(FileInode file, int chunkIndex) {

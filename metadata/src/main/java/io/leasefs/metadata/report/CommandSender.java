@@ -39,14 +39,11 @@ public final class CommandSender {
 
     /** Adds a fence, as {@link #addCommand} does. */
     public boolean addFence(ReportStream stream, ChunkId chunkId, long pipelineId, long version) {
-        return addFence(
-                stream,
-                chunkId,
-                FenceReplica.newBuilder().setPipelineId(pipelineId).setVersion(version));
-    }
-
-    public boolean addFence(ReportStream stream, ChunkId chunkId, FenceReplica.Builder fence) {
-        fence.setFileId(chunkId.fileId()).setChunkIndex(chunkId.chunkIndex());
+        FenceReplica.Builder fence = FenceReplica.newBuilder()
+                .setFileId(chunkId.fileId())
+                .setChunkIndex(chunkId.chunkIndex())
+                .setPipelineId(pipelineId)
+                .setVersion(version);
         return addCommand(stream, command -> command.addFences(fence));
     }
 
@@ -122,6 +119,7 @@ public final class CommandSender {
                 + command.getFencesCount()
                 + command.getDeletesCount()
                 + command.getCopiesCount()
+                + command.getScansCount()
                 + command.getVerificationsCount();
     }
 }

@@ -2,6 +2,7 @@ package io.leasefs.metadata.report;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.primitives.Ints;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.namespace.Namespace;
@@ -73,13 +74,14 @@ public final class FlushTracker implements StateListener {
 
     public void recordFlushes(CommittedFlushes flushes) {
         long nanoTime = loop.getNanoTime();
-        for (int index = 0; index < Math.min(flushes.getFileIdsCount(), flushes.getFlushPointsCount()); index++) {
+        int flushCount = Ints.min(flushes.getFileIdsCount(), flushes.getFlushPointsCount(), flushes.getEpochsCount());
+        for (int index = 0; index < flushCount; index++) {
             long fileId = flushes.getFileIds(index);
-            long epoch = index < flushes.getEpochsCount() ? flushes.getEpochs(index) : UNKNOWN_EPOCH;
+            long epoch = flushes.getEpochs(index);
             // A late heartbeat may name bytes that the close of an earlier epoch has cut off.
             if (!(namespace.findInode(fileId) instanceof FileInode file)
                     || !file.isOpen()
-                    || (epoch != UNKNOWN_EPOCH && epoch < getWriterEpoch(file))) {
+                    || epoch < getWriterEpoch(file)) {
                 continue;
             }
             var flush = new Flush(nanoTime, flushes.getFlushPoints(index), epoch);

@@ -4,7 +4,6 @@ import io.leasefs.metadata.location.LocationTable;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.protocol.ChunkId;
-import io.leasefs.protocol.ChunkVersions;
 import io.leasefs.protocol.wire.AddChunk;
 import io.leasefs.protocol.wire.ReplicaReport;
 import io.leasefs.protocol.wire.ReplicaState;
@@ -18,7 +17,6 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -136,21 +134,6 @@ public final class ReplicaIndex {
         return chunkIndexes;
     }
 
-    /** Counts the sealed chunks of {@code file} with a replica from before a restore whose length is unchecked. */
-    public int countUncheckedChunks(FileInode file) {
-        int generation = state.getIdAllocator().getGeneration();
-        if (!directory.mayHaveUncheckedServer(generation)) {
-            return 0;
-        }
-        return (int) IntStream.range(0, file.extents().getCount())
-                .filter(index -> !file.extents().isEmpty(index)
-                        && ChunkVersions.getGeneration(file.extents().getVersion(index)) < generation)
-                .mapToObj(index -> new ChunkId(file.id(), index))
-                .filter(chunkId -> getReplicas(chunkId).sealedHolders().stream()
-                        .anyMatch(holder -> holder.isResponsive() && !holder.isReplicaChecked(chunkId, generation)))
-                .count();
-    }
-
     /** Returns false for the id of a directory or a trash entry, which only a lost part of the log can have given to a file. */
     public boolean isFileDeleted(long fileId) {
         return state.isFileDeleted(fileId);
@@ -178,7 +161,7 @@ public final class ReplicaIndex {
     }
 
     /** Drops a chunk's superseded tracked replicas, and moves those that now match the log to the table. */
-    private void refreshChunk(ChunkId chunkId) {
+    public void refreshChunk(ChunkId chunkId) {
         if (!trackedReplicas.containsKey(chunkId)) {
             return;
         }
@@ -260,13 +243,14 @@ public final class ReplicaIndex {
 
     /**
      * After a restore, the replicas of newer files can fill the limit. Those of known files get further room, and
-     * those of open chunks come first, because a recovery would otherwise take their chunks for deleted.
+     * those of open chunks come first, because those files would otherwise close short.
      */
     private boolean needsTracking(ChunkId chunkId) {
         FileInode file = state.getNamespace().findFile(chunkId.fileId());
         return file != null
                 && (trackedReplicaCount < MAX_TRACKED_REPLICAS * 3 / 2
-                        || file.findOpenChunk(chunkId.chunkIndex()) != null);
+                        || file.findOpenChunk(chunkId.chunkIndex()) != null
+                        || file.isChunkReserved(chunkId.chunkIndex()));
     }
 
     /** The tracked report of a primary removes its server from the table, so a slot of that server comes from a later slice. */

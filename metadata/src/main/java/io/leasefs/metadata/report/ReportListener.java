@@ -7,6 +7,7 @@ import io.leasefs.protocol.wire.LeaderTerm;
 import io.leasefs.protocol.wire.LeaseId;
 import io.leasefs.protocol.wire.LogPosition;
 import io.leasefs.protocol.wire.ReplicaState;
+import io.leasefs.protocol.wire.ScanResult;
 
 /** The report events on which a leader acts. A follower ignores them all. */
 public interface ReportListener {
@@ -35,4 +36,6 @@ public interface ReportListener {
     default void onFenceResults(ReportStream stream, FenceResults results) {}
 
     default void onCopyResult(CopyResult result) {}
+
+    default void onScanResult(ScanResult result) {}
 }

@@ -300,6 +300,7 @@ public final class ReportReceiver {
             case TERM_REJECTED -> listener.onTermRejected(stream, message.getTermRejected());
             case FENCE_RESULTS -> listener.onFenceResults(stream, message.getFenceResults());
             case COPY_RESULT -> listener.onCopyResult(message.getCopyResult());
+            case SCAN_RESULT -> listener.onScanResult(message.getScanResult());
             case HELLO -> slicePuller.requestSlice(stream, 0);
             case BODY_NOT_SET -> {}
         }

@@ -1,17 +1,13 @@
 package io.leasefs.metadata.report;
 
-import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.wire.LeaderTerm;
 import io.leasefs.protocol.wire.LogPosition;
 import io.leasefs.protocol.wire.Membership;
 import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.ReportMessage;
-import io.leasefs.protocol.wire.ServerUsage;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One report connection of one chunk server. It outlives the connection: the replicas that it reported are presumed
@@ -24,9 +20,6 @@ public final class ReportStream {
      * would be most of all messages.
      */
     private static final int HEARTBEATS_PER_ANSWER = 4;
-
-    /** A check that has delivered the extents of all replicas on the disks that were in service at {@code usage}. */
-    private record ExtentPass(int generation, ServerUsage usage, Predicate<ChunkId> isPending) {}
 
     final Connection<ReportCommand> connection;
 
@@ -49,7 +42,7 @@ public final class ReportStream {
     long untrackedReplicaCount;
 
     private final ServerState server;
-    private @Nullable ExtentPass extentPass;
+
     private int heartbeatCount;
     private Membership announcedMembership = Membership.getDefaultInstance();
 
@@ -97,23 +90,6 @@ public final class ReportStream {
 
     public long getUntrackedReplicaCount() {
         return untrackedReplicaCount;
-    }
-
-    /** Records that the server has reported its extents, and that the leader has accepted all but the pending ones. */
-    public void recordExtentPass(int generation, Predicate<ChunkId> isPending) {
-        extentPass = new ExtentPass(generation, server.getUsage(), isPending);
-    }
-
-    /** Returns whether a leader of {@code generation} has compared the length of this server's replica with the log. */
-    boolean isReplicaChecked(ChunkId chunkId, int generation) {
-        ServerUsage usage = server.getUsage();
-        return server.getCheckedGeneration() >= generation
-                || (extentPass != null
-                        && extentPass.generation() == generation
-                        // A disk that has returned since then was not covered.
-                        && extentPass.usage().getDiskFailureCount() == usage.getDiskFailureCount()
-                        && extentPass.usage().getFailedDisksList().equals(usage.getFailedDisksList())
-                        && !extentPass.isPending().test(chunkId));
     }
 
     boolean isWritable() {

@@ -21,7 +21,7 @@ final class ReportValidator {
             case HELLO -> findHelloViolation(message.getHello());
             case CHANGES -> findChangeViolation(message);
             case BODY_NOT_SET -> "the message has no known body";
-            case SLICE, HEARTBEAT, TERM_ACCEPTED, TERM_REJECTED, FENCE_RESULTS, COPY_RESULT -> null;
+            case SLICE, HEARTBEAT, TERM_ACCEPTED, TERM_REJECTED, FENCE_RESULTS, COPY_RESULT, SCAN_RESULT -> null;
         };
     }
 

@@ -24,9 +24,6 @@ public final class ServerDirectory {
     private final ChunkServerTable registrations;
     private final long chunkSizeBytes;
 
-    /** At most the checked generation of each server. */
-    private int minCheckedGeneration;
-
     /** Null after a change of any server's eligibility. */
     private @Nullable ReplicaPlacer<ServerState> placer;
 
@@ -53,15 +50,6 @@ public final class ServerDirectory {
 
     public Collection<ServerState> getServers() {
         return Collections.unmodifiableCollection(servers.values());
-    }
-
-    /** Returns false only if every server has checked its replicas in {@code generation}. It then takes constant time. */
-    boolean mayHaveUncheckedServer(int generation) {
-        if (minCheckedGeneration < generation
-                && servers.values().stream().allMatch(server -> server.getCheckedGeneration() >= generation)) {
-            minCheckedGeneration = generation;
-        }
-        return minCheckedGeneration < generation;
     }
 
     /** Counts the connected servers whose full report is applied. */
@@ -185,7 +173,7 @@ public final class ServerDirectory {
         server.usage = usage;
         server.assignedReplicaCount = 0;
         offlineDisks.updateServer(server);
-        minCheckedGeneration = Math.min(minCheckedGeneration, server.getCheckedGeneration());
+
         if (hadSpace != hasSpace(server)) {
             invalidateCaches();
         }

@@ -62,11 +62,6 @@ public final class ServerState implements PlacementCandidate {
         return usage;
     }
 
-    /** Returns the generation whose leader has checked the lengths of the server's replicas. It is 0 for a release before 0.3.0, which makes no check. */
-    public int getCheckedGeneration() {
-        return usage.getCheckedGeneration();
-    }
-
     @Override
     public boolean isCutOff() {
         return isCutOff;

@@ -1,5 +1,6 @@
 package io.leasefs.metadata.report;
 
+import io.leasefs.protocol.ChunkVersion;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ReplicaReport;
@@ -23,11 +24,8 @@ public record TrackedReplica(ReportStream stream, ReplicaReport report) {
         return report.getIsDuplicate();
     }
 
-    /** Returns whether its server keeps duplicates, which a slice does not show. One of release 0.2.0 lets a copy replace the replica. */
-    public boolean isKeptWhenDisplaced() {
-        return report.hasDuplicates()
-                || isDuplicate()
-                || stream.getServer().getHello().getKeepsDuplicates();
+    public ChunkVersion getChunkVersion() {
+        return ChunkVersion.of(getVersion());
     }
 
     /** Returns whether the replica had packets when it was reported. */

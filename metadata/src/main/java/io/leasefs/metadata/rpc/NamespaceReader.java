@@ -11,7 +11,7 @@ import io.leasefs.metadata.namespace.Namespace;
 import io.leasefs.metadata.namespace.SealedExtents;
 import io.leasefs.metadata.storage.StorageManager;
 import io.leasefs.metadata.wire.ChunkServerRecord;
-import io.leasefs.protocol.ChunkVersions;
+import io.leasefs.protocol.ChunkVersion;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.AddChunk;
@@ -162,13 +162,15 @@ final class NamespaceReader {
         if (!file.isRecovering()) {
             return file.epoch();
         }
-        if (!file.isRestored()) {
+        if (!file.isSalvaging()) {
             return file.epoch() - 1;
         }
         long interruptedEpoch = requireNonNull(file.lease()).interruptedEpoch();
         return interruptedEpoch != 0
                 ? interruptedEpoch
-                : ((state.getIdAllocator().getPreviousGeneration() + 1L) << ChunkVersions.GENERATION_SHIFT) - 1;
+                : ChunkVersion.getFirst(state.getIdAllocator().getPreviousGeneration() + 1)
+                                .value()
+                        - 1;
     }
 
     private InodeStatus describeFileAtPath(FileInode file) {

@@ -5,9 +5,12 @@ import io.leasefs.metadata.log.Responses;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.IdAllocator;
 import io.leasefs.metadata.recovery.RecoveryManager;
-import io.leasefs.metadata.repair.RepairManager;
+import io.leasefs.metadata.recovery.StuckFiles;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ServerState;
+import io.leasefs.metadata.restore.MetadataLossGuard;
+import io.leasefs.metadata.restore.SalvageManager;
+import io.leasefs.metadata.restore.UnknownReplicas;
 import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.SetDecommission;
@@ -20,26 +23,39 @@ import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.Maintenance;
 import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.RecoveryPage;
+import io.leasefs.protocol.wire.StuckRecovery;
 import java.util.List;
+import java.util.PrimitiveIterator;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
 /** The operator's decisions for the cases in which the system waits rather than guesses. */
 public final class AdminCommands {
+    private static final int MAX_PAGE_BYTES = 128 << 10;
+
     private final LeaderScope scope;
     private final RecoveryManager recoveries;
-    private final RepairManager repair;
+    private final SalvageManager salvage;
+    private final UnknownReplicas unknownReplicas;
+    private final BooleanSupplier isViewComplete;
     private final MetadataLossGuard lossGuard;
     private final DomainMaintenance maintenance;
 
     AdminCommands(
             LeaderScope scope,
             RecoveryManager recoveries,
-            RepairManager repair,
+            SalvageManager salvage,
+            UnknownReplicas unknownReplicas,
+            BooleanSupplier isViewComplete,
             MetadataLossGuard lossGuard,
             DomainMaintenance maintenance) {
         this.maintenance = maintenance;
-        this.repair = repair;
+        this.salvage = salvage;
+        this.unknownReplicas = unknownReplicas;
+        this.isViewComplete = isViewComplete;
         this.scope = scope;
         this.recoveries = recoveries;
         this.lossGuard = lossGuard;
@@ -56,23 +72,20 @@ public final class AdminCommands {
                 case REMOVE_SERVER_NAME -> removeServer(request.getRemoveServerName(), callback);
                 case DECLARE_SILENT_SERVERS_DEAD -> declareSilentServersDead(callback);
                 case ACCEPT_DATA_LOSS_PATH ->
-                    recoveries.acceptDataLoss(
+                    acceptDataLoss(
                             scope.state().getNamespace().resolveFile(FilePath.parse(request.getAcceptDataLossPath())),
                             request.getMinAvailableLength(),
                             callback);
                 case ACCEPT_DATA_LOSS_FILE_ID ->
-                    recoveries.acceptDataLoss(
+                    acceptDataLoss(
                             getFile(request.getAcceptDataLossFileId()), request.getMinAvailableLength(), callback);
                 case LIST_STUCK_RECOVERIES_AFTER_FILE_ID ->
                     callback.accept(MetadataResponse.newBuilder()
-                            .setRecoveryPage(
-                                    recoveries.listStuckRecoveries(request.getListStuckRecoveriesAfterFileId()))
+                            .setRecoveryPage(listStuckFiles(request.getListStuckRecoveriesAfterFileId()))
                             .build());
                 case ACCEPT_METADATA_LOSS -> acceptMetadataLoss(callback);
-                case DELETE_UNKNOWN_REPLICAS -> {
-                    repair.deleteUnknownReplicas();
-                    callback.accept(Responses.SUCCESS);
-                }
+                case DELETE_UNKNOWN_REPLICAS -> deleteUnknownReplicas(callback);
+                case SKIP_ABSENT_SALVAGE_SERVERS -> salvage.skipAbsentServers(callback);
                 case CREATE_TOKEN ->
                     scope.proposeEdit(Edit.newBuilder().setCreateToken(request.getCreateToken()), callback);
                 case REVOKE_TOKEN_HASH ->
@@ -107,6 +120,40 @@ public final class AdminCommands {
         } catch (LeaseFsException error) {
             callback.accept(Responses.wrapFailure(error.getFailure()));
         }
+    }
+
+    private void acceptDataLoss(FileInode file, long minLength, Consumer<MetadataResponse> callback)
+            throws LeaseFsException {
+        getOwner(file).acceptDataLoss(file, minLength, callback);
+    }
+
+    private RecoveryPage listStuckFiles(long afterFileId) throws LeaseFsException {
+        PrimitiveIterator.OfLong fileIds = LongStream.concat(
+                        recoveries.streamStuckFileIds(), salvage.streamStuckFileIds())
+                .filter(fileId -> fileId > afterFileId)
+                .sorted()
+                .iterator();
+        RecoveryPage.Builder page = RecoveryPage.newBuilder();
+        for (int pageBytes = 0; fileIds.hasNext() && pageBytes < MAX_PAGE_BYTES; ) {
+            long fileId = fileIds.nextLong();
+            StuckRecovery recovery = getOwner(getFile(fileId)).previewDataLoss(fileId);
+            page.addRecoveries(recovery);
+            pageBytes += recovery.getSerializedSize();
+        }
+        return page.setHasMore(fileIds.hasNext()).build();
+    }
+
+    private StuckFiles getOwner(FileInode file) {
+        return file.isSalvaging() ? salvage : recoveries;
+    }
+
+    private void deleteUnknownReplicas(Consumer<MetadataResponse> callback) throws LeaseFsException {
+        if (!isViewComplete.getAsBoolean()) {
+            throw LeaseFsException.create(
+                    ErrorCode.INVALID_ARGUMENT, "the view is incomplete; see `leasefs admin status`");
+        }
+        unknownReplicas.scheduleDeletion();
+        callback.accept(Responses.SUCCESS);
     }
 
     private FileInode getFile(long fileId) throws LeaseFsException {

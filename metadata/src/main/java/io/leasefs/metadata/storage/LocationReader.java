@@ -59,9 +59,7 @@ public final class LocationReader {
 
     public FileHealth computeHealth(FileInode file) {
         BitSet healthyChunks = replicas.findHealthyChunks(file.id());
-        FileHealth.Builder health = FileHealth.newBuilder()
-                .setChunkCount(healthyChunks.cardinality())
-                .setUncheckedChunkCount(replicas.countUncheckedChunks(file));
+        FileHealth.Builder health = FileHealth.newBuilder().setChunkCount(healthyChunks.cardinality());
         for (int chunkIndex = healthyChunks.nextClearBit(0);
                 chunkIndex < file.extents().getCount();
                 chunkIndex = healthyChunks.nextClearBit(chunkIndex + 1)) {

@@ -10,7 +10,9 @@ import io.leasefs.metadata.namespace.StateSnapshot;
 import io.leasefs.metadata.recovery.DelayedDeletes;
 import io.leasefs.metadata.recovery.RecoveryManager;
 import io.leasefs.metadata.repair.CopyScheduler;
+import io.leasefs.metadata.repair.PendingDeletes;
 import io.leasefs.metadata.repair.RepairManager;
+import io.leasefs.metadata.replica.ScanScheduler;
 import io.leasefs.metadata.report.CommandSender;
 import io.leasefs.metadata.report.FlushTracker;
 import io.leasefs.metadata.report.LeaderScope;
@@ -19,6 +21,12 @@ import io.leasefs.metadata.report.ReplicaIndex;
 import io.leasefs.metadata.report.ReportListener;
 import io.leasefs.metadata.report.ReportStream;
 import io.leasefs.metadata.report.ServerDirectory;
+import io.leasefs.metadata.restore.LogConfirmations;
+import io.leasefs.metadata.restore.LostEditDetector;
+import io.leasefs.metadata.restore.MetadataLossGuard;
+import io.leasefs.metadata.restore.RestoreMonitor;
+import io.leasefs.metadata.restore.SalvageManager;
+import io.leasefs.metadata.restore.UnknownReplicas;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.LogOrders;
 import io.leasefs.protocol.runtime.EventLoop;
@@ -31,6 +39,7 @@ import io.leasefs.protocol.wire.LeaseId;
 import io.leasefs.protocol.wire.LogPosition;
 import io.leasefs.protocol.wire.ReplicaState;
 import io.leasefs.protocol.wire.ReportBadReplica;
+import io.leasefs.protocol.wire.ScanResult;
 import io.leasefs.protocol.wire.VerifyReplica;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +51,9 @@ public final class StorageLeader implements ReportListener {
     private final LeaderScope scope;
     private final ServerMonitor monitor;
     private final CopyScheduler copies;
+    private final ScanScheduler scans;
+    private final SalvageManager salvage;
+    private final UnknownReplicas unknownReplicas;
     private final RepairManager repair;
     private final RecoveryManager recoveries;
     private final DelayedDeletes delayedDeletes;
@@ -85,11 +97,16 @@ public final class StorageLeader implements ReportListener {
         monitor = new ServerMonitor(scope, settings);
         peerLinks = new PeerLinkMonitor(scope);
         copies = new CopyScheduler(scope);
+        scans = new ScanScheduler(scope);
+        var budget = new DrainBudget(scope, copies);
+        var deletes = new PendingDeletes(scope);
+        salvage = new SalvageManager(scope, monitor::isViewComplete, sweeper, scans, copies, budget::allowsCopy);
+        unknownReplicas = new UnknownReplicas(scope, deletes, salvage);
         repair = new RepairManager(
-                scope, monitor::isViewComplete, sweeper, copies, new DrainBudget(scope, copies)::allowsCopy);
-        recoveries = new RecoveryManager(scope, monitor::isViewComplete, copies, flushes);
+                scope, monitor::isViewComplete, sweeper, copies, budget::allowsCopy, deletes, unknownReplicas);
+        recoveries = new RecoveryManager(scope, monitor::isViewComplete, copies, scans, flushes);
         delayedDeletes = new DelayedDeletes(scope);
-        lossGuard = new MetadataLossGuard(context, term.getGeneration());
+        lossGuard = new MetadataLossGuard(context::awaitReadBarrier, term.getGeneration());
         lostEdits = new LostEditDetector(scope, (description, generation) -> {
             lossGuard.recordEvidence(generation, description);
             stopWork();
@@ -100,7 +117,8 @@ public final class StorageLeader implements ReportListener {
         openChunks = new OpenChunkMonitor(scope);
         decommissions = new Decommissions(scope);
         maintenance = new DomainMaintenance(scope, monitor::isViewComplete, sweeper);
-        adminCommands = new AdminCommands(scope, recoveries, repair, lossGuard, maintenance);
+        adminCommands = new AdminCommands(
+                scope, recoveries, salvage, unknownReplicas, monitor::isViewComplete, lossGuard, maintenance);
         restoreMonitor = new RestoreMonitor(scope, lossGuard);
         if (restoreMonitor.needsGeneration()) {
             lossGuard.recordEvidence(term.getGeneration(), "its state was restored from a backup");
@@ -173,6 +191,7 @@ public final class StorageLeader implements ReportListener {
         sweeper.setListener(null);
         repair.close();
         recoveries.close();
+        salvage.close();
         delayedDeletes.close();
         openChunks.close();
     }
@@ -204,19 +223,27 @@ public final class StorageLeader implements ReportListener {
         decommissions.notifyServers(maintenance);
         copies.expireCopies();
         copies.updateWindow();
+        scans.runPeriodicWork();
         recoveries.runPeriodicWork();
+        salvage.runPeriodicWork();
         delayedDeletes.runPeriodicWork();
         repair.runPeriodicWork();
     }
 
-    void onFileChanged(FileInode before, @Nullable FileInode after) {
+    void onFileChanged(@Nullable FileInode before, @Nullable FileInode after) {
+        salvage.onFileChanged(before, after);
+        if (before == null) {
+            return;
+        }
         recoveries.onFileChanged(before.id(), after);
         if (after == null) {
             repair.onDeletedFileFound(before.id());
             return;
         }
-        // A recovery can cut sealed chunks off.
-        for (int index = after.extents().getCount(); index < before.extents().getCount(); index++) {
+        // The close of a file without a writer can drop its last sealed chunks.
+        for (int index = before.extents().getCount() - 1;
+                index >= 0 && after.extents().isEmpty(index);
+                index--) {
             repair.onChunkChanged(new ChunkId(before.id(), index));
         }
     }
@@ -250,7 +277,9 @@ public final class StorageLeader implements ReportListener {
         decommissions.describeDecommissions(status);
         maintenance.describeMaintenance(status);
         recoveries.describeRecoveries(status);
+        salvage.describeSalvage(status);
         repair.describeRepair(status);
+        unknownReplicas.describeReplicas(status);
         openChunks.describeOpenChunks(status.getStorageBuilder());
         status.getStorageBuilder()
                 .setIssuedCopyCount(copies.getIssuedCount())
@@ -311,6 +340,7 @@ public final class StorageLeader implements ReportListener {
     @Override
     public void onReplicaReported(ReportStream stream, ChunkId chunkId, ReplicaState state) {
         lostEdits.checkChunk(chunkId);
+        salvage.onReplicaReported(chunkId);
         repair.onReplicaReported(stream, chunkId, state);
         if (state == ReplicaState.REMOVED) {
             recoveries.onReplicaRemoved(stream, chunkId);
@@ -324,13 +354,18 @@ public final class StorageLeader implements ReportListener {
 
     @Override
     public void onFenceResults(ReportStream stream, FenceResults results) {
-        repair.onSealedExtents(stream, results);
+
         recoveries.onFenceResults(stream, results);
-        delayedDeletes.onFenceResults(stream, results);
+        delayedDeletes.onFenceResults(results);
     }
 
     @Override
     public void onCopyResult(CopyResult result) {
         copies.handleResult(result);
+    }
+
+    @Override
+    public void onScanResult(ScanResult result) {
+        scans.handleResult(result);
     }
 }

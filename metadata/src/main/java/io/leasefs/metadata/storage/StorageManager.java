@@ -225,17 +225,29 @@ public final class StorageManager {
                     }
                 }
             }
-            if (before == null) {
-                return;
-            }
-            replicas.updateFile(before, after);
-            for (AddChunk chunk : before.getOpenChunks()) {
-                if (after == null || after.findOpenChunk(chunk.getChunkIndex()) == null) {
-                    handleChunkChange(new ChunkId(before.id(), chunk.getChunkIndex()), chunk.getPipelineId());
-                }
+            if (before != null) {
+                replicas.updateFile(before, after);
+                closeChunks(before, after);
             }
             if (leader != null) {
                 leader.onFileChanged(before, after);
+            }
+        }
+
+        private void closeChunks(FileInode before, @Nullable FileInode after) {
+            for (AddChunk chunk : before.getOpenChunks()) {
+                if (after == null || after.findOpenChunk(chunk.getChunkIndex()) == null) {
+                    var chunkId = new ChunkId(before.id(), chunk.getChunkIndex());
+                    replicas.closeChunk(chunkId, chunk.getPipelineId());
+                    notifyRepair(chunkId);
+                }
+            }
+            for (int index = before.getSalvage().getFirstChunkIndex(); before.isChunkReserved(index); index++) {
+                if (after == null || !after.isChunkReserved(index)) {
+                    var chunkId = new ChunkId(before.id(), index);
+                    replicas.refreshChunk(chunkId);
+                    notifyRepair(chunkId);
+                }
             }
         }
 
@@ -248,8 +260,7 @@ public final class StorageManager {
             }
         }
 
-        private void handleChunkChange(ChunkId chunkId, long pipelineId) {
-            replicas.closeChunk(chunkId, pipelineId);
+        private void notifyRepair(ChunkId chunkId) {
             if (leader != null) {
                 leader.getRepair().onChunkChanged(chunkId);
             }

@@ -3,7 +3,7 @@ package io.leasefs.metadata.namespace;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.metadata.wire.IdCounters;
-import io.leasefs.protocol.ChunkVersions;
+import io.leasefs.protocol.ChunkVersion;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -20,8 +20,10 @@ class IdAllocatorTest {
         "1, 0x100000005, false"
     })
     void distinguishesLeasesOfOneGeneration(long version, long otherVersion, boolean isExpected) {
-        assertThat(ChunkVersions.areOfDifferentLeases(version, otherVersion)).isEqualTo(isExpected);
-        assertThat(ChunkVersions.areOfDifferentLeases(otherVersion, version)).isEqualTo(isExpected);
+        assertThat(ChunkVersion.of(version).isOfOtherLease(ChunkVersion.of(otherVersion)))
+                .isEqualTo(isExpected);
+        assertThat(ChunkVersion.of(otherVersion).isOfOtherLease(ChunkVersion.of(version)))
+                .isEqualTo(isExpected);
     }
 
     @Test
@@ -32,6 +34,6 @@ class IdAllocatorTest {
             assertThat(allocator.getSteppedEpoch(epoch, 1) - epoch).isGreaterThan(termCount < 2000 ? 1 << 15 : 0);
             epoch = allocator.getSteppedEpoch(epoch, -1);
         }
-        assertThat(IdAllocator.getEpochGeneration(epoch + (1 << 27))).isEqualTo(3);
+        assertThat(ChunkVersion.of(epoch + (1 << 27)).getGeneration()).isEqualTo(3);
     }
 }

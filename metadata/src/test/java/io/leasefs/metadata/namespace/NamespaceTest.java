@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leasefs.metadata.wire.Edit;
+import io.leasefs.protocol.ChunkVersion;
 import io.leasefs.protocol.error.NotFoundException;
 import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.Delete;
@@ -181,8 +182,8 @@ class NamespaceTest {
         assertThat(ids.isInodeIdIssued(lastId + 1)).isFalse();
         assertThat(ids.isInodeIdIssued(lease.getFileId())).isTrue();
         assertThat(ids.isInodeIdIssued(lease.getFileId() + 1)).isFalse();
-        assertThat(IdAllocator.getEpochGeneration(lease.getEpoch())).isEqualTo(1);
-        assertThat(IdAllocator.getEpochGeneration(driver.getFile("/last").epoch()))
+        assertThat(ChunkVersion.of(lease.getEpoch()).getGeneration()).isEqualTo(1);
+        assertThat(ChunkVersion.of(driver.getFile("/last").epoch()).getGeneration())
                 .isEqualTo(1);
     }
 

@@ -67,7 +67,7 @@ class ChunkReconcilerTest {
                 deletes,
                 new CopyPlanner(scope, () -> true, () -> true, queue, deletes, copies, () -> {}),
                 new Rebalancer(scope, copies, deletes),
-                new UnknownReplicas(scope, deletes));
+                (_, _) -> {});
 
         var confinedChunkId = new ChunkId(confinedFile.getFileId(), 0);
         reconciler.reconcileChunk(confinedChunkId, true);

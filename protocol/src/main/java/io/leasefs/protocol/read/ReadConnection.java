@@ -85,10 +85,7 @@ final class ReadConnection implements ConnectionListener<ReadResponse> {
             read.listener.onFailure(response.getFailure());
             return;
         }
-        if (read.request.getIsExtentQuery() && response.hasExtent()) {
-            read.listener.onExtent(response.getExtent());
-            return;
-        }
+
         VerifiedPackets packets;
         try {
             packets = VerifiedPackets.verifyPackets(payload, read.request.getFileId(), read.request.getOffset());

@@ -1,7 +1,6 @@
 package io.leasefs.protocol.read;
 
 import io.leasefs.protocol.wire.Failure;
-import io.leasefs.protocol.wire.Progress;
 
 /** Receives exactly one result of a read, never from inside a call to the {@link ReadPool}. */
 public interface ReadListener {
@@ -10,9 +9,6 @@ public interface ReadListener {
      * or cover only a prefix of it. The buffer is valid until the call returns, unless the listener retains it.
      */
     void onPackets(VerifiedPackets packets);
-
-    /** Delivers the answer to a request with {@code is_extent_query}. */
-    default void onExtent(Progress extent) {}
 
     /** Reports the server's failure, a connection failure, {@code TIMEOUT} or {@code CHECKSUM_MISMATCH}. */
     void onFailure(Failure failure);

@@ -75,7 +75,7 @@ class LostLeaseTest {
             cluster.waitForResult(reader.read(0, ByteBuffer.wrap(bytes)));
             assertThat(bytes).isNotEqualTo(lostBytes).isEqualTo(expectedBytes);
         }
-        assertThat(cluster.getFile(PATH).isRestored()).isTrue();
+        assertThat(cluster.getFile(PATH).isSalvaging()).isTrue();
     }
 
     @ParameterizedTest
@@ -104,7 +104,7 @@ class LostLeaseTest {
         acceptLoss();
         cluster.runFor(Duration.ofSeconds(30));
 
-        assertThat(cluster.getFile(PATH).isRestored()).isTrue();
+        assertThat(cluster.getFile(PATH).isSalvaging()).isTrue();
         assertThatThrownBy(() -> flushBytes(lostWriter)).hasMessageContaining("fenced");
         listNewHolders().forEach(SimulatedNode::startProcess);
         cluster.waitUntil(() -> cluster.isFileClosed(PATH), Duration.ofMinutes(1));

@@ -26,6 +26,8 @@ final class Messages {
     static final Predicate<Envelope> REPORT = matchReport(_ -> true);
     static final Predicate<Envelope> HELLO = matchReport(ReportMessage::hasHello);
     static final Predicate<Envelope> SLICE = matchReport(ReportMessage::hasSlice);
+    static final Predicate<Envelope> SCAN = matchCommand(command -> command.getScansCount() > 0);
+    static final Predicate<Envelope> SCAN_RESULT = matchReport(ReportMessage::hasScanResult);
     static final Predicate<Envelope> FENCE_RESULT = matchReport(ReportMessage::hasFenceResults);
 
     static final Predicate<Envelope> FENCE = matchCommand(command -> command.getFencesCount() > 0);

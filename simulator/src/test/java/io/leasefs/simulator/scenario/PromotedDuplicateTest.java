@@ -22,7 +22,7 @@ import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** After two restores, a short sealed replica is the duplicate of a lost lease's replica on another disk of its server. */
+/** After two restores, a short replica is the duplicate of a lost lease's replica on another disk of its server. */
 class PromotedDuplicateTest {
     private static final String PATH = "/recording";
 
@@ -33,7 +33,7 @@ class PromotedDuplicateTest {
     private final Map<SimulatedDisk, SimulatedDisk.Snapshot> lostSnapshots = new LinkedHashMap<>();
     private final Map<SimulatedDisk, SimulatedDisk.Snapshot> emptySnapshots = new LinkedHashMap<>();
 
-    /** The delays are before the promotion, before the short replica's replacement, and after the end of the check. */
+    /** The delays are before the promotion, before the short replica's replacement, and after it. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1000, 9000})
     void replacesShortDuplicateIfDiskOfPrimaryIsLost(int crashDelayMillis) throws IOException {

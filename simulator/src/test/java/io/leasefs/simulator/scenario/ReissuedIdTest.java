@@ -231,6 +231,7 @@ class ReissuedIdTest {
         newHolders.subList(1, 3).forEach(SimulatedNode::crashProcess);
 
         SimulatedClient client = startLostHoldersAndAcceptLoss();
+        skipAbsentServers(client);
         cluster.runFor(
                 ScenarioFixture.SETTINGS.deadServerTimeout().plus(ScenarioFixture.SETTINGS.partitionHoldTimeout()));
 
@@ -250,6 +251,7 @@ class ReissuedIdTest {
         cluster.getClients().forEach(SimulatedNode::crashProcess);
         newHolders.subList(1, 3).forEach(SimulatedNode::crashProcess);
         SimulatedClient client = startLostHoldersAndAcceptLoss();
+        skipAbsentServers(client);
         cluster.runFor(
                 ScenarioFixture.SETTINGS.deadServerTimeout().plus(ScenarioFixture.SETTINGS.partitionHoldTimeout()));
         assertThat(cluster.isFileClosed(PATH))
@@ -544,5 +546,12 @@ class ReissuedIdTest {
         }
         cluster.runFor(Duration.ofSeconds(2));
         return bytes;
+    }
+
+    private void skipAbsentServers(SimulatedClient client) throws IOException {
+        cluster.waitForResult(client.getAsyncClient()
+                .runAdminCommand(AdminRequest.newBuilder()
+                        .setSkipAbsentSalvageServers(Empty.getDefaultInstance())
+                        .build()));
     }
 }

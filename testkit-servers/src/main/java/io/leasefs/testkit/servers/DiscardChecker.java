@@ -14,8 +14,7 @@ import io.leasefs.chunkserver.store.UnsealedReplica;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.SealedExtents;
 import io.leasefs.protocol.ChunkId;
-import io.leasefs.protocol.ChunkVersions;
-import io.leasefs.protocol.PipelineIds;
+import io.leasefs.protocol.ChunkVersion;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.report.SliceReader;
 import io.leasefs.protocol.wire.AddChunks;
@@ -47,12 +46,20 @@ final class DiscardChecker {
     /** A later generation may reuse a chunk id for other bytes. */
     private record ChunkKey(ChunkId chunkId, int generation) {
         ChunkKey(long fileId, int chunkIndex, long version) {
-            this(new ChunkId(fileId, chunkIndex), ChunkVersions.getGeneration(version));
+            this(new ChunkId(fileId, chunkIndex), ChunkVersion.of(version).getGeneration());
         }
     }
 
-    /** @param pipelineId {@link PipelineIds#SEALED_COPY} for a sealed replica */
-    private record ReplicaKey(long storageId, ChunkKey chunk, long pipelineId) {}
+    /** An unsealed replica has a {@code pipelineId}, and a sealed one a {@code sealedVersion}. The other is 0. */
+    private record ReplicaKey(long storageId, ChunkKey chunk, long pipelineId, long sealedVersion) {
+        ReplicaKey(long storageId, ChunkKey chunk, long pipelineId) {
+            this(storageId, chunk, pipelineId, 0);
+        }
+
+        static ReplicaKey forSealedReplica(long storageId, ChunkKey chunk, long version) {
+            return new ReplicaKey(storageId, chunk, 0, version);
+        }
+    }
 
     /** A sealed replica has no {@code range}. It claims the logged extent of {@code version}, which a restore can change. */
     private record Claim(long version, @Nullable Range<Long> range) {}
@@ -65,7 +72,7 @@ final class DiscardChecker {
     private final Map<Envelope.StreamKey, ReplicaKey> replicasByStream = new HashMap<>();
     private final Set<ServerChunk> orderedDeletions = new HashSet<>();
 
-    /** A server's sealed replicas of one chunk share a claim. This counts the reported ones beyond the first. */
+    /** A server's sealed replicas of one chunk and version share a claim. This counts the reported ones beyond the first. */
     private final Multiset<ReplicaKey> sharedClaims = HashMultiset.create();
 
     DiscardChecker(SimulatedServers cluster) {
@@ -104,12 +111,10 @@ final class DiscardChecker {
             return;
         }
         var chunk = new ChunkKey(file.id(), chunkId.chunkIndex(), replica.getVersion());
-        var key = new ReplicaKey(
-                server.getStorageId(),
-                chunk,
-                replica instanceof UnsealedReplica unsealed
-                        ? unsealed.getHeader().pipelineId()
-                        : PipelineIds.SEALED_COPY);
+        ReplicaKey key = replica instanceof UnsealedReplica unsealed
+                ? new ReplicaKey(
+                        server.getStorageId(), chunk, unsealed.getHeader().pipelineId())
+                : ReplicaKey.forSealedReplica(server.getStorageId(), chunk, replica.getVersion());
         Range<Long> heldRange = replica instanceof UnsealedReplica unsealed
                 ? toRange(unsealed.getDurable())
                 : getLoggedRange(file, chunkId.chunkIndex(), replica.getVersion());
@@ -226,14 +231,14 @@ final class DiscardChecker {
     }
 
     private void recordReport(long storageId, ReplicaReport primary) {
-        int sealedCount = 0;
+        Multiset<ReplicaKey> sealedKeys = HashMultiset.create();
         for (ReplicaReport report :
                 Iterables.concat(List.of(primary), primary.getDuplicates().getReplicasList())) {
             var chunk = new ChunkKey(report.getFileId(), report.getChunkIndex(), report.getVersion());
             if (report.getState() == ReplicaState.SEALED || report.getState() == ReplicaState.CORRUPT) {
                 addSealedClaim(storageId, report.getFileId(), report.getChunkIndex(), report.getVersion());
-                var key = new ReplicaKey(storageId, chunk, PipelineIds.SEALED_COPY);
-                sharedClaims.setCount(key, Math.max(sharedClaims.count(key), sealedCount++));
+                ReplicaKey key = ReplicaKey.forSealedReplica(storageId, chunk, report.getVersion());
+                sharedClaims.setCount(key, Math.max(sharedClaims.count(key), sealedKeys.add(key, 1)));
             } else {
                 addClaim(new ReplicaKey(storageId, chunk, report.getPipelineId()), toRange(report.getDurable()));
             }
@@ -243,7 +248,7 @@ final class DiscardChecker {
     private void addSealedClaim(long storageId, long fileId, int chunkIndex, long version) {
         getClaims(fileId)
                 .put(
-                        new ReplicaKey(storageId, new ChunkKey(fileId, chunkIndex, version), PipelineIds.SEALED_COPY),
+                        ReplicaKey.forSealedReplica(storageId, new ChunkKey(fileId, chunkIndex, version), version),
                         new Claim(version, null));
     }
 

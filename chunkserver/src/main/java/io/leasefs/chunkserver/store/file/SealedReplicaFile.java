@@ -14,6 +14,7 @@ import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.wire.Progress;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +76,14 @@ final class SealedReplicaFile implements SealedReplica {
     public SealedBounds readBounds() throws IOException {
         try (PacketReader reader = openReader()) {
             return loadIndex(reader).bounds();
+        }
+    }
+
+    @Override
+    public List<Progress> listIntactExtents() throws IOException {
+        try (PacketReader reader = openReader()) {
+            return reader.scanDurableBytes(loadIndex(reader).packets().packetBytes())
+                    .listIntactExtents();
         }
     }
 

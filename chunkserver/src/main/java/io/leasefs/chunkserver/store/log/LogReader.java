@@ -15,12 +15,14 @@ import io.leasefs.chunkserver.wire.SealedIndex;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Crc32c;
 import io.leasefs.protocol.disk.Disk;
+import io.leasefs.protocol.wire.Progress;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.CompositeByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads replicas and sealed indexes. Any thread may call it, and methods block. */
@@ -93,6 +95,13 @@ final class LogReader {
             }
             indexesByAddress.invalidate(new IndexKey(entry));
             return readIndexedPackets(entry, chunkId, offset, length);
+        }
+    }
+
+    List<Progress> listIntactExtents(Sealed entry, ChunkId chunkId) throws IOException {
+        try (PacketReader packets = openPackets(entry, chunkId)) {
+            return packets.scanDurableBytes(getIndex(entry).packets().packetBytes())
+                    .listIntactExtents();
         }
     }
 

@@ -10,6 +10,7 @@ import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.wire.Progress;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -105,6 +106,12 @@ final class SealedLogReplica implements SealedReplica {
         LogReader reader = store.getLog().reader();
         return reader.readReplica(
                 serialNumber, entry -> reader.readIndex((Sealed) entry).bounds());
+    }
+
+    @Override
+    public List<Progress> listIntactExtents() throws IOException {
+        LogReader reader = store.getLog().reader();
+        return reader.readReplica(serialNumber, entry -> reader.listIntactExtents((Sealed) entry, getChunkId()));
     }
 
     @Override

@@ -3,6 +3,8 @@ package io.leasefs.chunkserver.store.packet;
 import io.leasefs.chunkserver.store.SealedBounds;
 import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ReplicaDamage;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,5 +26,10 @@ public record PacketScan(
                 hasPackets && index.positions()[0] == 0,
                 hasPackets && index.packetBytes() + footerBytes == storedBytes,
                 hasDeviceError);
+    }
+
+    public List<Progress> listIntactExtents() {
+        return Stream.concat(Stream.of(prefix), damage == null ? Stream.empty() : damage.getLaterExtentsList().stream())
+                .toList();
     }
 }

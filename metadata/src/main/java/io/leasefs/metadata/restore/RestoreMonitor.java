@@ -1,4 +1,4 @@
-package io.leasefs.metadata.storage;
+package io.leasefs.metadata.restore;
 
 import static io.leasefs.metadata.alert.Alerts.createAlert;
 import static io.leasefs.metadata.alert.Alerts.joinNames;
@@ -18,22 +18,22 @@ import java.util.stream.Collectors;
  * <p>Invariant: such a state issues no id until its generation is above all that the chunk servers have seen. The
  * backup's own generation does not bound those, because the same backup may have been restored before.
  */
-final class RestoreMonitor {
+public final class RestoreMonitor {
     private final LeaderScope scope;
     private final MetadataLossGuard lossGuard;
     private boolean isEditInFlight;
 
-    RestoreMonitor(LeaderScope scope, MetadataLossGuard lossGuard) {
+    public RestoreMonitor(LeaderScope scope, MetadataLossGuard lossGuard) {
         this.scope = scope;
         this.lossGuard = lossGuard;
     }
 
-    boolean needsGeneration() {
+    public boolean needsGeneration() {
         return scope.state().getMaintenance().getNeedsGeneration();
     }
 
     /** Raises the generation of a restored state once all of its chunk servers have shown theirs. */
-    void tryRaiseGeneration() {
+    public void tryRaiseGeneration() {
         if (needsGeneration() && !isEditInFlight && listAwaitedServers().isEmpty()) {
             isEditInFlight = true;
             scope.proposeEdit(
@@ -42,7 +42,7 @@ final class RestoreMonitor {
     }
 
     /** Logs a confirmed loss. The next leader may begin beyond the lost position and ids, and find no evidence. */
-    void tryRecordLoss() {
+    public void tryRecordLoss() {
         int nextGeneration = lossGuard.getNextGeneration();
         if (lossGuard.isLossConfirmed()
                 && !needsGeneration()
@@ -53,7 +53,7 @@ final class RestoreMonitor {
         }
     }
 
-    void describeRestore(ClusterStatus.Builder status) {
+    public void describeRestore(ClusterStatus.Builder status) {
         if (needsGeneration()) {
             status.addAlerts(createAlert(
                     "restore_waits_for_servers",

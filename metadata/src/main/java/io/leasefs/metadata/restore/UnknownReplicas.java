@@ -1,19 +1,25 @@
-package io.leasefs.metadata.repair;
+package io.leasefs.metadata.restore;
 
-import static io.leasefs.metadata.namespace.IdAllocator.getEpochGeneration;
+import static io.leasefs.metadata.alert.Alerts.createAlert;
 import static io.leasefs.metadata.namespace.IdAllocator.getIdGeneration;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.repair.PendingDeletes;
+import io.leasefs.metadata.repair.SourceRetention;
+import io.leasefs.metadata.repair.UnknownReplicaHandler;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ReportStream;
 import io.leasefs.metadata.report.TrackedReplica;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.SkipChunks;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.AddChunk;
+import io.leasefs.protocol.wire.ClusterStatus;
+import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.ReplicaState;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.HashSet;
@@ -22,46 +28,70 @@ import java.util.Set;
 
 /**
  * The replicas that the log never issued. They may hold the only copy of data from a lost part of the log, so they are
- * counted and fenced, and deleted only on an operator's command.
+ * counted and fenced, and deleted only on an operator's command and while no salvage is pending.
  */
-final class UnknownReplicas {
+public final class UnknownReplicas implements UnknownReplicaHandler {
     private final LeaderScope scope;
     private final PendingDeletes deletes;
+    private final SalvageManager salvage;
     private final SourceRetention retention;
     private final Object2IntOpenHashMap<ChunkId> countsByChunk = new Object2IntOpenHashMap<>();
     private final Set<ChunkId> deletableChunkIds = new HashSet<>();
     private final SetMultimap<ChunkId, ReportStream> fencedReplicas = HashMultimap.create();
     private long replicaCount;
 
-    UnknownReplicas(LeaderScope scope, PendingDeletes deletes) {
+    public UnknownReplicas(LeaderScope scope, PendingDeletes deletes, SalvageManager salvage) {
+        this.salvage = salvage;
         this.scope = scope;
         this.deletes = deletes;
         this.retention = new SourceRetention(scope, deletes);
     }
 
-    long getReplicaCount() {
-        return replicaCount;
-    }
-
-    /** Schedules the deletion of the currently reported unknown replicas that are {@linkplain #isObsolete obsolete}. */
-    void scheduleDeletion() {
-        deletableChunkIds.addAll(countsByChunk.keySet());
-    }
-
-    /** Records that {@code replicas} are all unknown replicas of the chunk. */
-    void updateChunk(ChunkId chunkId, List<TrackedReplica> replicas) {
-        countReplicas(chunkId, replicas);
-        // Until the generation is raised, the newest directories may return, and their writers continue.
-        replicas.stream().filter(this::isObsolete).forEach(replica -> fenceReplica(chunkId, replica));
-        if (deletableChunkIds.contains(chunkId)) {
-            removeReplicas(chunkId, replicas);
+    public void describeReplicas(ClusterStatus.Builder status) {
+        long unknownCount = replicaCount
+                + scope.directory().getServers().stream()
+                        .mapToLong(server -> server.getStream().getUntrackedReplicaCount())
+                        .sum();
+        status.getStorageBuilder().setUnknownReplicaCount(unknownCount);
+        if (unknownCount > 0) {
+            status.addAlerts(
+                    createAlert(
+                            "unknown_replicas",
+                            unknownCount + " replicas belong to chunks that the metadata log never issued.",
+                            "They remain from lost metadata, and are kept. After `leasefs admin salvage` has finished, and once no other backup will be restored, free their space with `leasefs admin delete-unknown-replicas`."));
         }
     }
 
-    /** Ends the stream of a writer that sent packets to an unlogged chunk. */
-    void fenceIfWritten(ChunkId chunkId, TrackedReplica replica) {
-        if (replica.hasData()) {
-            fenceReplica(chunkId, replica);
+    /** Schedules the deletion of the currently reported unknown replicas that are {@linkplain #isObsolete obsolete}. */
+    public void scheduleDeletion() throws LeaseFsException {
+        if (salvage.isPending()) {
+            SalvageWait wait = salvage.findMainWait();
+            throw LeaseFsException.create(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "the salvage of these replicas has not finished. %s %s",
+                    wait.cause(),
+                    wait.remedy());
+        }
+        deletableChunkIds.addAll(countsByChunk.keySet());
+    }
+
+    @Override
+    public void updateChunk(ChunkId chunkId, List<TrackedReplica> replicas) {
+        countReplicas(chunkId, replicas);
+        // Until the generation is raised, the newest directories may return, and their writers continue.
+        replicas.stream().filter(this::isObsolete).forEach(replica -> fenceReplica(chunkId, replica));
+        FileInode file = scope.state().getNamespace().findFile(chunkId.fileId());
+        if (file != null && chunkId.chunkIndex() >= file.chunkCount()) {
+            // A writer must not send packets to a chunk that is not logged.
+            replicas.stream()
+                    .filter(replica -> replica.hasData() && file.hasEpochEnded(replica.getVersion()))
+                    .forEach(replica -> fenceReplica(chunkId, replica));
+            skipLostChunk(chunkId, file, replicas);
+        } else if (file != null && file.findOpenChunk(chunkId.chunkIndex()) != null) {
+            fenceOtherPipelines(chunkId, file);
+        }
+        if (deletableChunkIds.contains(chunkId) && !salvage.isPending()) {
+            removeReplicas(chunkId, replicas);
         }
     }
 
@@ -69,9 +99,9 @@ final class UnknownReplicas {
      * Ends the streams of a lost log's writers under the id of an open chunk. A member of the logged pipeline has no such stream,
      * and a fence could displace its logged replica.
      */
-    void fenceOtherPipelines(ChunkId chunkId, FileInode file, List<TrackedReplica> replicas) {
+    private void fenceOtherPipelines(ChunkId chunkId, FileInode file) {
         AddChunk chunk = requireNonNull(file.findOpenChunk(chunkId.chunkIndex()));
-        for (TrackedReplica replica : replicas) {
+        for (TrackedReplica replica : scope.replicas().getReplicas(chunkId).trackedReplicas()) {
             if (isOfEarlierGeneration(replica)
                     && replica.report().getPipelineId() != chunk.getPipelineId()
                     && !chunk.getMemberStorageIdsList()
@@ -95,7 +125,7 @@ final class UnknownReplicas {
      * Raises the file's chunk count above a chunk that a lost part of the log issued. A new chunk with that index
      * would displace the lost chunk's replicas.
      */
-    void skipLostChunk(ChunkId chunkId, FileInode file, List<TrackedReplica> replicas) {
+    private void skipLostChunk(ChunkId chunkId, FileInode file, List<TrackedReplica> replicas) {
         if (file.hasEpochEnded(file.epoch()) && replicas.stream().anyMatch(this::isOfEarlierGeneration)) {
             scope.proposeEdit(
                     Edit.newBuilder()
@@ -131,15 +161,16 @@ final class UnknownReplicas {
         }
     }
 
-    /** Returns whether the log can no longer issue the replica: its version, or its unused file id, is of an earlier generation. */
+    /** Returns whether the log can no longer issue the replica: it is of an earlier generation, or of a file that a lost log has deleted. */
     private boolean isObsolete(TrackedReplica replica) {
         long fileId = replica.report().getFileId();
         return isOfEarlierGeneration(replica)
                 || (getIdGeneration(fileId) < scope.term().getGeneration()
-                        && scope.state().getNamespace().findFile(fileId) == null);
+                        && (replica.getChunkVersion().isOfDeletedFile()
+                                || scope.state().getNamespace().findFile(fileId) == null));
     }
 
     private boolean isOfEarlierGeneration(TrackedReplica replica) {
-        return getEpochGeneration(replica.getVersion()) < scope.term().getGeneration();
+        return replica.getChunkVersion().getGeneration() < scope.term().getGeneration();
     }
 }

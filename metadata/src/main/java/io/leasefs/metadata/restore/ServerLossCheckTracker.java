@@ -1,4 +1,4 @@
-package io.leasefs.metadata.storage;
+package io.leasefs.metadata.restore;
 
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.wire.ChunkServerRecord;

@@ -1,4 +1,4 @@
-package io.leasefs.metadata.storage;
+package io.leasefs.metadata.restore;
 
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.IdAllocator;
@@ -10,7 +10,7 @@ import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.LossCheck;
 import io.leasefs.metadata.wire.Maintenance;
 import io.leasefs.protocol.ChunkId;
-import io.leasefs.protocol.ChunkVersions;
+import io.leasefs.protocol.ChunkVersion;
 import io.leasefs.protocol.LogOrders;
 import io.leasefs.protocol.wire.LogPosition;
 import io.leasefs.protocol.wire.ReplicaState;
@@ -28,7 +28,7 @@ import java.util.function.ObjIntConsumer;
  * A stale or new server shows no loss, so each registered server that is absent has a check of its own in
  * {@link ServerLossCheckTracker}, which takes precedence. For a server without a registration, the state bounds the file ids.
  */
-final class LostEditDetector {
+public final class LostEditDetector {
     private final LeaderScope scope;
     private final ObjIntConsumer<String> evidenceListener;
     private final LossCheck check;
@@ -42,7 +42,7 @@ final class LostEditDetector {
     private boolean hasEvidenceOfRegisteredServer;
 
     /** @param evidenceListener gets a description, and the generation that the evidence shows */
-    LostEditDetector(LeaderScope scope, ObjIntConsumer<String> evidenceListener) {
+    public LostEditDetector(LeaderScope scope, ObjIntConsumer<String> evidenceListener) {
         this.scope = scope;
         this.evidenceListener = evidenceListener;
         Maintenance maintenance = scope.state().getMaintenance();
@@ -58,7 +58,7 @@ final class LostEditDetector {
     }
 
     /** Keeps the start of the check for later leaders, if the log grows while no chunk server could reveal a loss. */
-    void onEntryApplied() {
+    public void onEntryApplied() {
         if (scope.state().getLogFormatVersion() < LogFormat.VERSION_7) {
             return;
         }
@@ -70,12 +70,12 @@ final class LostEditDetector {
     }
 
     /** Returns whether chunk servers have connected, but get no command and no chunk until the logged check is removed. */
-    boolean isCheckEnding() {
+    public boolean isCheckEnding() {
         return scope.commands().isSuspended() && !contactedStorageIds.isEmpty();
     }
 
     /** Must not run after any evidence. */
-    void tryEndChecks(Runnable onEnded) {
+    public void tryEndChecks(Runnable onEnded) {
         serverChecks.removeContactedServers(onEnded);
         if (isCheckEnding()) {
             proposeCheck(
@@ -99,7 +99,7 @@ final class LostEditDetector {
     }
 
     /** Must run before the stream gets a command, and before its server gets a chunk. */
-    void checkNewStream(ReportStream stream) {
+    public void checkNewStream(ReportStream stream) {
         if (!contactedStorageIds.add(stream.getStorageId())) {
             return;
         }
@@ -141,7 +141,7 @@ final class LostEditDetector {
      * Unlike a registered server, an unregistered one has no check from before the first reissued id. So if only those show
      * the loss, all ids from their limit on count as reissued. Runs after evidence.
      */
-    void tryExtendCheck() {
+    public void tryExtendCheck() {
         Maintenance maintenance = scope.state().getMaintenance();
         long startInodeId =
                 maintenance.hasLossCheck() ? maintenance.getLossCheck().getStartInodeId() : Long.MAX_VALUE;
@@ -157,7 +157,7 @@ final class LostEditDetector {
     }
 
     /** Checks the replicas that a greeting does not show: those of a late disk, and those of a lost lease. */
-    void checkChunk(ChunkId chunkId) {
+    public void checkChunk(ChunkId chunkId) {
         FileInode file = scope.state().getNamespace().findFile(chunkId.fileId());
         int generation = scope.term().getGeneration();
         if (file == null
@@ -168,7 +168,7 @@ final class LostEditDetector {
         for (TrackedReplica replica : scope.replicas().getReplicas(chunkId).trackedReplicas()) {
             if (file == null) {
                 reportFile(replica.stream(), chunkId.fileId());
-            } else if (IdAllocator.getEpochGeneration(replica.getVersion()) == generation
+            } else if (replica.getChunkVersion().getGeneration() == generation
                     && (replica.getVersion() > file.epoch()
                             || isSealedByOtherLease(replica, file, chunkId.chunkIndex()))) {
                 evidenceListener.accept(
@@ -188,8 +188,8 @@ final class LostEditDetector {
         return replica.getState() == ReplicaState.SEALED
                 && chunkIndex < file.extents().getCount()
                 && !file.extents().isEmpty(chunkIndex)
-                && ChunkVersions.areOfDifferentLeases(
-                        replica.getVersion(), file.extents().getVersion(chunkIndex));
+                && replica.getChunkVersion()
+                        .isOfOtherLease(ChunkVersion.of(file.extents().getVersion(chunkIndex)));
     }
 
     private void reportFile(ReportStream stream, long fileId) {

@@ -1,4 +1,4 @@
-package io.leasefs.metadata.storage;
+package io.leasefs.metadata.restore;
 
 import static io.leasefs.metadata.alert.Alerts.joinNames;
 
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * The chunk servers that have accepted this term, and so have seen no edit that the log lacks. That says little if such a server is new,
  * or was down during the lost edits.
  */
-final class LogConfirmations {
+public final class LogConfirmations {
     private final LeaderScope scope;
 
     /** Of the servers that were registered at the start of the term. */
@@ -24,7 +24,7 @@ final class LogConfirmations {
     private int confirmedCount;
     private boolean hasAnyConfirmation;
 
-    LogConfirmations(LeaderScope scope) {
+    public LogConfirmations(LeaderScope scope) {
         this.scope = scope;
         scope.state()
                 .getChunkServers()
@@ -32,16 +32,16 @@ final class LogConfirmations {
                 .forEach(server -> unconfirmedStorageIds.add(server.getStorageId()));
     }
 
-    boolean hasAnyConfirmation() {
+    public boolean hasAnyConfirmation() {
         return hasAnyConfirmation;
     }
 
-    boolean hasMajority() {
+    public boolean hasMajority() {
         return confirmedCount > unconfirmedStorageIds.size();
     }
 
     /** Must not run after any evidence of lost edits. */
-    void recordConfirmations() {
+    public void recordConfirmations() {
         if (hasMajority()) {
             return;
         }
@@ -54,8 +54,7 @@ final class LogConfirmations {
     }
 
     /** Returns null once most of the registered servers have confirmed the log. A new log may have replaced a lost one, so it needs one too. */
-    @Nullable
-    String findBackupRefusal() {
+    public @Nullable String findBackupRefusal() {
         if (!hasAnyConfirmation) {
             return "no chunk server has confirmed this leader's log, so it may be an old copy; start the chunk servers";
         }

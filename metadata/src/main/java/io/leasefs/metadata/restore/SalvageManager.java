@@ -1,0 +1,249 @@
+package io.leasefs.metadata.restore;
+
+import static io.leasefs.metadata.alert.Alerts.createAlert;
+import static java.util.Objects.requireNonNull;
+
+import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.namespace.Lease;
+import io.leasefs.metadata.recovery.StuckFiles;
+import io.leasefs.metadata.repair.CopyScheduler;
+import io.leasefs.metadata.replica.ScanScheduler;
+import io.leasefs.metadata.report.LeaderScope;
+import io.leasefs.metadata.report.LocationSweeper;
+import io.leasefs.metadata.wire.Edit;
+import io.leasefs.metadata.work.PacedWork;
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.ClusterStatus;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.SalvageStatus;
+import io.leasefs.protocol.wire.StorageStatus;
+import io.leasefs.protocol.wire.StuckRecovery;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies the bytes of lost logs into files. It is level-triggered: a file id is pending from the report of a lost replica until the
+ * log is known to account for that replica's bytes. So a new leader resumes a salvage, and a server or disk that returns later starts one.
+ */
+public final class SalvageManager implements StuckFiles {
+    private static final int MAX_STEPS_PER_TICK = 1024;
+
+    /** Bounds the memory of the scans. The files that are open do not count. */
+    private static final int MAX_CLOSED_FILE_COUNT = 1024;
+
+    private static final int MAX_ALERT_COUNT = 20;
+
+    /** A chunk server that joined after the backup is unknown until it reconnects, which it tries every second. */
+    private static final long SETTLING_DELAY_NANOS = 2_000_000_000L;
+
+    private final SalvageScope salvage;
+    private final LeaderScope scope;
+    private final BooleanSupplier isViewComplete;
+    private final LocationSweeper sweeper;
+    private final PacedWork steps;
+    private final Long2ObjectLinkedOpenHashMap<FileSalvage> salvagesByFileId = new Long2ObjectLinkedOpenHashMap<>();
+    private final LongLinkedOpenHashSet queuedFileIds = new LongLinkedOpenHashSet();
+    private final long startNanos;
+    private int openFileCount;
+    private long lastBusyNanos;
+    private long lastIdleNanos;
+    private boolean isEditInFlight;
+
+    /** @param hasSpareSpace whether one more copy leaves the space that live feeds need */
+    public SalvageManager(
+            LeaderScope scope,
+            BooleanSupplier isViewComplete,
+            LocationSweeper sweeper,
+            ScanScheduler scans,
+            CopyScheduler copies,
+            BooleanSupplier hasSpareSpace) {
+        this.scope = scope;
+        this.isViewComplete = isViewComplete;
+        this.sweeper = sweeper;
+        salvage = new SalvageScope(
+                scope, scans, copies, hasSpareSpace, new LostReplicaIndex(scope), new AbsentServers(scope));
+        steps = new PacedWork(scope.loop(), this::advanceSalvages);
+        startNanos = scope.getNanos();
+        lastBusyNanos = startNanos;
+        lastIdleNanos = startNanos;
+        if (scope.term().getGeneration() > 0) {
+            for (long fileId : scope.state().getOpenFiles().listFileIds(Lease.NO_SESSION_ID)) {
+                onFileChanged(null, scope.state().getNamespace().findFile(fileId));
+            }
+            scope.replicas().listTrackedChunks().forEach(this::onReplicaReported);
+        }
+    }
+
+    public void close() {
+        steps.cancelItems();
+    }
+
+    /** Returns false only if the log accounts for the bytes of every reported lost replica. */
+    public boolean isPending() {
+        return salvage.needsSurvey() || hasPendingFiles();
+    }
+
+    /** Follows a committed change. {@code before} is null for a new file, and {@code after} for a deleted one. */
+    public void onFileChanged(@Nullable FileInode before, @Nullable FileInode after) {
+        boolean wasSalvaging = before != null && before.isSalvaging();
+        boolean isSalvaging = after != null && after.isSalvaging();
+        if (wasSalvaging != isSalvaging) {
+            FileInode file = requireNonNull(isSalvaging ? after : before);
+            openFileCount += isSalvaging ? 1 : -1;
+            getSalvage(getSourceFileId(file)).updateTarget(file.id(), isSalvaging);
+        }
+    }
+
+    public void onReplicaReported(ChunkId chunkId) {
+        if (scope.term().getGeneration() > 0
+                && salvage.lostReplicas().updateChunk(chunkId)
+                && !salvagesByFileId.containsKey(chunkId.fileId())) {
+            queuedFileIds.add(chunkId.fileId());
+        }
+    }
+
+    public void runPeriodicWork() {
+        while (!queuedFileIds.isEmpty() && salvagesByFileId.size() < openFileCount + MAX_CLOSED_FILE_COUNT) {
+            getSalvage(queuedFileIds.firstLong());
+        }
+        steps.handleItems(Math.min(salvagesByFileId.size(), MAX_STEPS_PER_TICK));
+        if (!isPending()) {
+            lastIdleNanos = scope.getNanos();
+        }
+        boolean needsEdit =
+                salvage.needsSurvey() || (!scope.state().getSalvagedRanges().isEmpty() && !mayHaveLostReplicas());
+        if (!needsEdit
+                || hasPendingFiles()
+                || !mayCopy()
+                || sweeper.isSweepPending()
+                || !salvage.absentServers().listNames().isEmpty()) {
+            lastBusyNanos = scope.getNanos();
+        } else if (scope.getNanos() - lastBusyNanos >= SETTLING_DELAY_NANOS && !isEditInFlight) {
+            int generation = scope.term().getGeneration();
+            isEditInFlight = true;
+            scope.proposeEdit(
+                    salvage.needsSurvey()
+                            ? Edit.newBuilder().setSetSurveyedGeneration(generation)
+                            : Edit.newBuilder().setClearSalvagedRangesGeneration(generation),
+                    _ -> {
+                        isEditInFlight = false;
+                        lastBusyNanos = scope.getNanos();
+                    });
+        }
+    }
+
+    /** The bytes that only the absent servers hold are salvaged when those return, into further files. */
+    public void skipAbsentServers(Consumer<MetadataResponse> callback) {
+        scope.proposeEdit(
+                Edit.newBuilder().setSetSurveyedGeneration(scope.term().getGeneration()), callback);
+    }
+
+    @Override
+    public LongStream streamStuckFileIds() {
+        return salvagesByFileId.values().stream()
+                .filter(FileSalvage::isStuck)
+                .mapToLong(file -> requireNonNull(file.findTarget()).id());
+    }
+
+    @Override
+    public StuckRecovery previewDataLoss(long fileId) {
+        FileInode file = requireNonNull(scope.state().getNamespace().findFile(fileId));
+        return getSalvage(getSourceFileId(file)).previewDataLoss(file);
+    }
+
+    @Override
+    public void acceptDataLoss(FileInode file, long minLength, Consumer<MetadataResponse> callback)
+            throws LeaseFsException {
+        FileSalvage fileSalvage = getSalvage(getSourceFileId(file));
+        if (!fileSalvage.isBlocked() || !file.equals(fileSalvage.findTarget())) {
+            throw LeaseFsException.create(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "%s is not stuck in its salvage. %s",
+                    salvage.describeFile(file),
+                    fileSalvage.getWait().cause());
+        }
+        fileSalvage.acceptLoss(file, minLength, callback);
+    }
+
+    /** Adds the open files to the counts of lease recoveries that {@code status} already has. */
+    public void describeSalvage(ClusterStatus.Builder status) {
+        if (!isPending()) {
+            return;
+        }
+        SalvageWait wait = findMainWait();
+        int pendingCount = salvagesByFileId.size() + queuedFileIds.size();
+        StorageStatus.Builder storage = status.getStorageBuilder();
+        storage.setRecoveringFileCount(storage.getRecoveringFileCount() + openFileCount)
+                .setStuckRecoveryCount(
+                        storage.getStuckRecoveryCount() + streamStuckFileIds().count())
+                .setSalvage(SalvageStatus.newBuilder()
+                        .setPendingFileCount(pendingCount)
+                        .setCause(wait.cause()));
+        // Each new leader examines the lost replicas again, which needs no alert if it is brief.
+        if (salvage.needsSurvey() || scope.getNanos() - lastIdleNanos > 2 * SETTLING_DELAY_NANOS) {
+            status.addAlerts(createAlert(
+                    "salvage_pending",
+                    "The salvage after a loss of metadata is pending, with %d files. %s"
+                            .formatted(pendingCount, wait.cause()),
+                    wait.remedy()));
+        }
+        salvagesByFileId.values().stream()
+                .filter(file -> file.isStuck() && file.getWait().kind() == SalvageWait.Kind.DATA_MISSING)
+                .limit(MAX_ALERT_COUNT)
+                .forEach(file -> status.addAlerts(createAlert(
+                        "recovery_data_missing",
+                        file.getWait().cause(),
+                        file.getWait().remedy())));
+    }
+
+    /** Returns the wait that most needs an operator. */
+    SalvageWait findMainWait() {
+        List<String> absentNames =
+                salvage.needsSurvey() ? salvage.absentServers().listNames() : List.of();
+        return salvagesByFileId.values().stream()
+                .map(FileSalvage::getWait)
+                .max(Comparator.comparing(SalvageWait::kind))
+                .orElse(absentNames.isEmpty() ? SalvageWait.REPORTS : SalvageWait.forServers(absentNames));
+    }
+
+    private boolean hasPendingFiles() {
+        return !salvagesByFileId.isEmpty() || !queuedFileIds.isEmpty();
+    }
+
+    private boolean mayHaveLostReplicas() {
+        return !salvage.lostReplicas().isEmpty()
+                || scope.directory().getServers().stream()
+                        .anyMatch(server -> server.getStream().getUntrackedReplicaCount() > 0);
+    }
+
+    private boolean mayCopy() {
+        return isViewComplete.getAsBoolean() && scope.getNanos() - startNanos >= SETTLING_DELAY_NANOS;
+    }
+
+    private boolean advanceSalvages(int maxCount) {
+        for (int count = Math.min(salvagesByFileId.size(), maxCount); count > 0; count--) {
+            long fileId = salvagesByFileId.firstLongKey();
+            if (salvagesByFileId.getAndMoveToLast(fileId).advanceSalvage(mayCopy())) {
+                salvagesByFileId.remove(fileId);
+            }
+        }
+        return true;
+    }
+
+    private FileSalvage getSalvage(long sourceFileId) {
+        queuedFileIds.remove(sourceFileId);
+        return salvagesByFileId.computeIfAbsent(sourceFileId, _ -> new FileSalvage(salvage, sourceFileId));
+    }
+
+    private static long getSourceFileId(FileInode file) {
+        return file.getSalvage().hasSource() ? file.getSalvage().getSource().getFileId() : file.id();
+    }
+}
