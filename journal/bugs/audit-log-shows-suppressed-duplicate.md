@@ -5,6 +5,8 @@ In the simulator, the log of a server that is in service ends with its successfu
 
 **Cause.** `AccessFilter` records each attempt with its answer, and a leader [answers a duplicate](delayed-command-removed-new-server.md) with the first result instead of running it. A line has no command id.
 
-**Still open.** No fix was attempted. The leader would have to tell the auditor that an answer is repeated.
+**Fix.** The leader marks a repeated answer, and its line has the result `duplicate`. Every line of a command has its `command_id`. Omitting the line instead would hide that a delayed attempt arrived.
 
-**Test.** `DelayedCommandTest.auditLogDoesNotShowDelayedDecommissionAsExecuted`, an expected failure.
+An answer now also waits for the sync of its line, which the next second's write used to make. A refusal does not wait, because any token could then keep the disk busy.
+
+**Tests.** `DelayedCommandTest.auditLogDoesNotShowDelayedDecommissionAsExecuted`, `FileAuditLogTest.answersCommandOnlyOnceItsLineIsInTheFile`.

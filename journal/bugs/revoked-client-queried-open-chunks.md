@@ -1,4 +1,4 @@
-# A revoked client can query the length of an open chunk (open)
+# A revoked client can query the length of an open chunk
 
 Known from the design.
 
@@ -8,10 +8,12 @@ Known from the design.
 this release's clients. An independent, model-run test of the upgrade then found that every follower of 0.2.0 froze silently within 60 s: it keeps a chunk's first grant for
 all its queries. That is worse than the leak, so the change was undone.
 
-**Why it stays.** On the wire, a valid follower of 0.2.0 and a revoked client send the same query. A flag for new clients would not bind an adversary. The check can return in
+**Why it stayed.** On the wire, a valid follower of 0.2.0 and a revoked client send the same query. A flag for new clients would not bind an adversary. The check can return in
 the first release that need not serve followers of 0.2.0 during its upgrade; those of 0.3.0 already query with their latest grant.
 
 **Considered.** Expiring only the grants from before the last revocation would freeze those followers at the revocation of any token. Binding each grant to its token would spare them, but every chunk
 server would then need the set of valid tokens, up to date across restarts. That new protocol was not built.
 
-**Test.** `GrantTest.refusesQueryWithExpiredGrant` is expected to fail.
+**Fix.** 0.4.0 supports no client before 0.3.0, so the undone change is back. A follower of 0.3.0 reopens an expired watch with its next chunk list, within a second; this release does so at once.
+
+**Tests.** `GrantTest.refusesQueryWithExpiredGrant`, `AccessControlTest.revokedFollowerStopsSeeingFlushesAndOtherFollowerSeesEachAtOnce`.

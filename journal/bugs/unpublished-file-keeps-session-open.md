@@ -6,7 +6,9 @@ with a `lease.timeout` of 5 s, until a fourth server returned. Without a manifes
 **Cause.** It is the cost of [keeping an unpublished file](old-directory-expired-files.md#an-unpublished-file) until most chunk servers have confirmed the log.
 `Leader.mayExpireSession` decides for a whole session, and a gateway has one session per token.
 
-**Still open.** No fix was attempted: revoking only the other leases needs a new kind of edit. Undoing the earlier fix would delete uploads that a lost edit has published.
-The wait ends after `partition.hold.timeout`, or with `recover-lease`, a takeover or `declare-dead`.
+**Fix.** From log version 8 on, a session's end moves such a file to the trash, whose purge already waits for the confirmation. The expiry then needs no decision per session.
+A writer's own abort still removes the file at once, so a failed `put` leaves nothing.
 
-**Test.** `TrashTest.newLeaderClosesOtherFileOfSessionWithUploadWhileMostChunkServersAreAwaited`, an expected failure. `newLeaderEndsSessionWithoutUploadWhileMostChunkServersAreAwaited` is its control.
+**Cost.** The bytes of a killed `put` stay for the trash period, unless space is short, and its chunks need a lease recovery. Until the log has version 8, all sessions wait as an unpublished file did.
+
+**Test.** `TrashTest.newLeaderClosesOtherFileOfSessionWithUploadWhileMostChunkServersAreAwaited`.

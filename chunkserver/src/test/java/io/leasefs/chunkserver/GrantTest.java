@@ -23,7 +23,6 @@ import io.leasefs.protocol.wire.PipelineResponse;
 import io.leasefs.protocol.wire.QueryReplica;
 import io.leasefs.protocol.wire.ReadRequest;
 import io.leasefs.protocol.wire.ServerEndpoint;
-import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.Scheduler;
 import io.leasefs.testkit.SimulatedCredentials;
 import io.leasefs.testkit.SimulatedNetwork;
@@ -147,7 +146,6 @@ final class GrantTest {
     }
 
     @Test
-    @ExpectedFailure("A revoked client can still query the length of an open chunk that it knew")
     void refusesQueryWithExpiredGrant() {
         var verifier = new GrantVerifier(
                 fixture.network.addHost("verifier").startProcess().createLoop(), GRANT_SIGNER, createPosition(0, 5));

@@ -101,7 +101,7 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
             AuditLog auditLog) {
         this.auditLog = auditLog;
         this.connectionLimit = new TokenConnectionLimit(loop, network.getDescriptorLimit());
-        this.auditor = new Auditor(auditLog, loop::getWallClockMillis);
+        this.auditor = new Auditor(auditLog, loop::getWallClockMillis, loop);
         this.loop = loop;
         this.nodeRegistry = new NodeRegistry(loop);
         this.workerPool = workerPool;

@@ -77,10 +77,10 @@ public final class GrantVerifier {
                 : refusal;
     }
 
-    /** A chunk can stay open for hours, and a query reveals only its progress, so a grant of any age permits it. */
+    /** A grant of any scope permits a query. Only the head knows a chunk's length, so it answers without a leader too. */
     public @Nullable Failure findRefusal(QueryReplica query) {
         return signer.isAuthentic(query.getGrant(), query.getFileId())
-                ? null
+                ? findExpiry(query.getGrant(), query.getFileId())
                 : createDenial(Scope.QUERY, query.getFileId());
     }
 
@@ -93,9 +93,13 @@ public final class GrantVerifier {
     }
 
     private @Nullable Failure findRefusal(AccessGrant grant, Scope scope, long fileId) {
-        if (grant.getScope() != scope || !signer.isAuthentic(grant, fileId)) {
-            return createDenial(scope, fileId);
-        }
+        return grant.getScope() == scope && signer.isAuthentic(grant, fileId)
+                ? findExpiry(grant, fileId)
+                : createDenial(scope, fileId);
+    }
+
+    /** Returns a failure if {@code grant}, which has been verified, has expired. */
+    public @Nullable Failure findExpiry(AccessGrant grant, long fileId) {
         LogPosition position = LogPosition.newBuilder()
                 .setGeneration(grant.getGeneration())
                 .setIndex(grant.getLogIndex())

@@ -67,7 +67,7 @@ public final class PipelineService {
         this.readers = readers;
         this.replicaManager = replicaManager;
         this.downstreamPool = new PipelinePool(loop, network);
-        this.watches = new WatchRegistry(table);
+        this.watches = new WatchRegistry(table, grants);
         this.bufferLimiter = new WriteBufferLimiter(loop, writeBufferBytes, writeStreams);
         table.addChangeListener(watches::notifyWatches);
         volumes.addHealthListener(this::publishDelays);

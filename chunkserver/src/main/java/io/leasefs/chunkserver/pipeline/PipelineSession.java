@@ -161,7 +161,7 @@ final class PipelineSession implements ConnectionListener<PipelineRequest> {
         var chunkId = new ChunkId(query.getFileId(), query.getChunkIndex());
         ReplicaView view = service.table.describeView(chunkId, query.getPipelineId());
         if (query.getWatch() && view.getState() == ReplicaView.State.CONTINUOUS) {
-            addStream(streamId, service.watches.addWatch(this, streamId, chunkId, query.getPipelineId(), view));
+            addStream(streamId, service.watches.addWatch(this, streamId, query, view));
         }
         sendResponse(streamId, PipelineResponse.newBuilder().setReplicaView(view));
     }

@@ -1,8 +1,11 @@
 package io.leasefs.chunkserver.pipeline;
 
+import io.leasefs.chunkserver.access.GrantVerifier;
 import io.leasefs.chunkserver.replica.ReplicaTable;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.PipelineResponse;
+import io.leasefs.protocol.wire.QueryReplica;
 import io.leasefs.protocol.wire.ReplicaView;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -13,17 +16,20 @@ import java.util.Set;
 /** Pushes the views of continuous replicas to the readers that follow them. */
 final class WatchRegistry {
     private final ReplicaTable table;
+    private final GrantVerifier grants;
     private final Map<ChunkId, Set<Watch>> watchesByChunk = new HashMap<>();
 
-    WatchRegistry(ReplicaTable table) {
+    WatchRegistry(ReplicaTable table, GrantVerifier grants) {
+        this.grants = grants;
         this.table = table;
     }
 
     /** Returns a stream for a reader that is being sent {@code firstView}, which is continuous. */
-    SessionStream addWatch(
-            PipelineSession session, long streamId, ChunkId chunkId, long pipelineId, ReplicaView firstView) {
-        var watch = new Watch(session, streamId, chunkId, pipelineId, firstView);
-        watchesByChunk.computeIfAbsent(chunkId, _ -> new LinkedHashSet<>()).add(watch);
+    SessionStream addWatch(PipelineSession session, long streamId, QueryReplica query, ReplicaView firstView) {
+        var watch = new Watch(session, streamId, query, firstView);
+        watchesByChunk
+                .computeIfAbsent(watch.chunkId, _ -> new LinkedHashSet<>())
+                .add(watch);
         return watch;
     }
 
@@ -39,14 +45,14 @@ final class WatchRegistry {
         private final PipelineSession session;
         private final long streamId;
         private final ChunkId chunkId;
-        private final long pipelineId;
+        private final QueryReplica query;
         private ReplicaView sentView;
 
-        Watch(PipelineSession session, long streamId, ChunkId chunkId, long pipelineId, ReplicaView sentView) {
+        Watch(PipelineSession session, long streamId, QueryReplica query, ReplicaView sentView) {
             this.session = session;
             this.streamId = streamId;
-            this.chunkId = chunkId;
-            this.pipelineId = pipelineId;
+            this.chunkId = new ChunkId(query.getFileId(), query.getChunkIndex());
+            this.query = query;
             this.sentView = sentView;
         }
 
@@ -60,11 +66,17 @@ final class WatchRegistry {
         }
 
         void sendViewIfChanged() {
-            ReplicaView view = table.describeView(chunkId, pipelineId);
+            ReplicaView view = table.describeView(chunkId, query.getPipelineId());
             if (view.getState() == sentView.getState()
                     && view.getIsReceiving() == sentView.getIsReceiving()
                     && view.getCommitted().getFlushPoint()
                             == sentView.getCommitted().getFlushPoint()) {
+                return;
+            }
+            Failure expiry = grants.findExpiry(query.getGrant(), query.getFileId());
+            if (expiry != null) {
+                session.sendResponse(streamId, PipelineResponse.newBuilder().setFailure(expiry));
+                close();
                 return;
             }
             sentView = view;

@@ -4,6 +4,7 @@ import io.leasefs.client.runtime.ReadClass;
 import io.leasefs.protocol.pipeline.QueryStream;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.AccessGrant;
+import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.OpenChunk;
 import io.leasefs.protocol.wire.Progress;
@@ -134,27 +135,32 @@ final class OpenChunkWatch {
         if (streams[memberIndex] != null || member.getAddress().isEmpty()) {
             return;
         }
+        AccessGrant grant = grants.get();
         streams[memberIndex] = group.getLoop()
                 .getPipelinePool()
-                .openQueryStream(
-                        member, query.toBuilder().setGrant(grants.get()).build(), new QueryStream.Listener() {
-                            @Override
-                            public void onView(ReplicaView view) {
-                                boolean hasStopped =
-                                        views.set(memberIndex, view).getIsReceiving() && !view.getIsReceiving();
-                                if (view.getState() != ReplicaView.State.CONTINUOUS) {
-                                    handleStreamEnd(memberIndex);
-                                } else if (memberIndex == 0) {
-                                    cancelHedge();
-                                }
-                                listener.onViewChanged(hasStopped);
-                            }
+                .openQueryStream(member, query.toBuilder().setGrant(grant).build(), new QueryStream.Listener() {
+                    @Override
+                    public void onView(ReplicaView view) {
+                        boolean hasStopped = views.set(memberIndex, view).getIsReceiving() && !view.getIsReceiving();
+                        if (view.getState() != ReplicaView.State.CONTINUOUS) {
+                            handleStreamEnd(memberIndex);
+                        } else if (memberIndex == 0) {
+                            cancelHedge();
+                        }
+                        listener.onViewChanged(hasStopped);
+                    }
 
-                            @Override
-                            public void onFailure(Failure failure) {
-                                handleStreamEnd(memberIndex);
-                            }
-                        });
+                    @Override
+                    public void onFailure(Failure failure) {
+                        // A watch outlasts its grant, which each later list has renewed.
+                        if (failure.getCode() == ErrorCode.GRANT_EXPIRED && !grant.equals(grants.get())) {
+                            streams[memberIndex] = null;
+                            queryMember(memberIndex);
+                        } else {
+                            handleStreamEnd(memberIndex);
+                        }
+                    }
+                });
     }
 
     private void handleStreamEnd(int memberIndex) {

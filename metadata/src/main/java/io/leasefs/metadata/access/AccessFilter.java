@@ -130,8 +130,7 @@ public final class AccessFilter {
             requestHandler.handleRequest(
                     connection,
                     request,
-                    auditor.observeCommand(stateSupplier.get(), token.record().getName(), request.getAdmin())
-                            .andThen(callback));
+                    auditor.observeCommand(stateSupplier.get(), token.record().getName(), request, callback));
         } else if (request.hasGetStatus() && !(token.record().getCanRead() && token.coversAllPaths())) {
             requestHandler.handleRequest(connection, request, response -> callback.accept(restrictStatus(response)));
         } else {

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * @param editIndex the edit's index in that entry
  * @param request an {@code EditRequest} or an {@code AdminRequest}, whose one operation is recorded
  * @param failure null for a success
+ * @param commandId equal in all attempts of an administrative command, or 0
+ * @param isDuplicate whether the leader only repeated its answer to an earlier attempt
  */
 public record AuditEvent(
         long timeMillis,
@@ -34,13 +37,33 @@ public record AuditEvent(
         int editIndex,
         String tokenName,
         Message request,
-        @Nullable Failure failure) {
+        @Nullable Failure failure,
+        long commandId,
+        boolean isDuplicate) {
     private static final DateTimeFormatter TIME_FORMAT = DateTimeFormatter.ofPattern(
                     "uuuu-MM-dd'T'HH:mm:ss.SSSX", Locale.ROOT)
             .withZone(ZoneOffset.UTC);
 
     /** Keeps the line of a token with 64 long prefixes within one part of a read. */
     private static final int MAX_ELEMENT_LENGTH = 512;
+
+    public AuditEvent(
+            long timeMillis,
+            @Nullable LogPosition position,
+            int editIndex,
+            String tokenName,
+            Message request,
+            @Nullable Failure failure) {
+        this(timeMillis, position, editIndex, tokenName, request, failure, 0, false);
+    }
+
+    /** Returns {@code ok}, the error code, or {@code duplicate} for an attempt that had no effect of its own. */
+    public String describeResult() {
+        if (isDuplicate) {
+            return "duplicate";
+        }
+        return failure == null ? "ok" : Ascii.toLowerCase(failure.getCode().name());
+    }
 
     /** Returns whether only an administrator could have caused this event. */
     boolean isAdministrative() {
@@ -58,9 +81,10 @@ public record AuditEvent(
         json.writeStringField("operation", operation.getName());
         json.writeFieldName("arguments");
         writeValue(json, request.getField(operation));
-        json.writeStringField(
-                "result",
-                failure == null ? "ok" : Ascii.toLowerCase(failure.getCode().name()));
+        json.writeStringField("result", describeResult());
+        if (commandId != 0) {
+            json.writeStringField("command_id", HexFormat.of().toHexDigits(commandId));
+        }
         if (position != null) {
             json.writeStringField("position", position.getGeneration() + "." + position.getIndex() + "." + editIndex);
         }

@@ -3,7 +3,6 @@ package io.leasefs.metadata.audit;
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
-import io.leasefs.metadata.log.Responses;
 import io.leasefs.metadata.namespace.EditObserver;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.namespace.TokenTable;
@@ -18,6 +17,7 @@ import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -33,8 +33,10 @@ public final class Auditor {
 
     private final AuditLog auditLog;
     private final LongSupplier wallClock;
+    private final Executor loop;
 
-    public Auditor(AuditLog auditLog, LongSupplier wallClock) {
+    public Auditor(AuditLog auditLog, LongSupplier wallClock, Executor loop) {
+        this.loop = loop;
         this.auditLog = auditLog;
         this.wallClock = wallClock;
     }
@@ -73,9 +75,11 @@ public final class Auditor {
         if (request.hasEdit()) {
             auditLog.recordEvent(new AuditEvent(
                     wallClock.getAsLong(), null, 0, tokenName, truncateFields(request.getEdit()), failure));
-        } else {
-            observeCommand(state, tokenName, (AdminRequest) truncateFields(request.getAdmin()))
-                    .accept(Responses.wrapFailure(failure));
+        } else if (isAudited(request.getAdmin())) {
+            // It is not synced, because any token could then keep the disk busy.
+            AdminRequest command = nameRevokedToken(state, (AdminRequest) truncateFields(request.getAdmin()));
+            auditLog.recordEvent(new AuditEvent(
+                    wallClock.getAsLong(), null, 0, tokenName, command, failure, request.getCommandId(), false));
         }
     }
 
@@ -98,30 +102,47 @@ public final class Auditor {
         };
     }
 
-    /** Returns what records {@code command} with its response. Call it before the command runs. */
-    public Consumer<MetadataResponse> observeCommand(MetadataState state, String tokenName, AdminRequest command) {
-        if (command.getCommandCase() == AdminRequest.CommandCase.COMMAND_NOT_SET
-                || command.hasReadAudit()
-                || command.getReadBackup().getOffset() != 0) {
-            return _ -> {};
+    /**
+     * Returns what records the command in {@code request} with its response, and passes that response to {@code callback} once
+     * the audit log is synced. Call it before the command runs.
+     */
+    public Consumer<MetadataResponse> observeCommand(
+            MetadataState state, String tokenName, MetadataRequest request, Consumer<MetadataResponse> callback) {
+        if (!isAudited(request.getAdmin())) {
+            return callback;
         }
-        AdminRequest auditedCommand = command.hasRevokeTokenHash() ? nameRevokedToken(state, command) : command;
+        AdminRequest command = nameRevokedToken(state, request.getAdmin());
         return response -> {
             // The caller repeats the command at the leader.
-            if (response.getFailure().getCode() != ErrorCode.NOT_LEADER) {
-                auditLog.recordEvent(new AuditEvent(
-                        wallClock.getAsLong(),
-                        null,
-                        0,
-                        tokenName,
-                        auditedCommand,
-                        response.hasFailure() ? response.getFailure() : null));
+            if (response.getFailure().getCode() == ErrorCode.NOT_LEADER) {
+                callback.accept(response);
+                return;
             }
+            auditLog.recordEvent(new AuditEvent(
+                    wallClock.getAsLong(),
+                    null,
+                    0,
+                    tokenName,
+                    command,
+                    response.hasFailure() ? response.getFailure() : null,
+                    request.getCommandId(),
+                    response.getIsRepeatedAnswer()));
+            // A future would swallow an exception of the callback, which must reach the loop's handler.
+            auditLog.flushEvents().thenRun(() -> loop.execute(() -> callback.accept(response)));
         };
+    }
+
+    private static boolean isAudited(AdminRequest command) {
+        return command.getCommandCase() != AdminRequest.CommandCase.COMMAND_NOT_SET
+                && !command.hasReadAudit()
+                && command.getReadBackup().getOffset() == 0;
     }
 
     /** Without a token of that hash, takes the caller's name unless the event would claim that a valid token was revoked. */
     private static AdminRequest nameRevokedToken(MetadataState state, AdminRequest command) {
+        if (!command.hasRevokeTokenHash()) {
+            return command;
+        }
         TokenTable.TokenEntry token = state.getTokens().findToken(command.getRevokeTokenHash());
         String name = "";
         if (token != null) {

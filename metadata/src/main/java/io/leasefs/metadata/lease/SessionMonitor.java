@@ -10,7 +10,6 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -98,25 +97,21 @@ public final class SessionMonitor {
         }
     }
 
-    /** Ends each session whose deadline has passed and whose id satisfies {@code mayExpire}. The others get another period. */
-    public void expireSessions(LongPredicate mayExpire) {
+    /** Ends each session whose deadline has passed. */
+    public void expireSessions() {
         if (clock.getNanos() >= expiryStartNanos) {
-            deadlinesByTimeout.forEach(
-                    (sessionTimeoutNanos, deadlines) -> expireSessions(sessionTimeoutNanos, deadlines, mayExpire));
+            deadlinesByTimeout.values().forEach(this::expireSessions);
         }
     }
 
-    private void expireSessions(
-            long sessionTimeoutNanos, Long2LongLinkedOpenHashMap deadlinesBySessionId, LongPredicate mayExpire) {
+    private void expireSessions(Long2LongLinkedOpenHashMap deadlinesBySessionId) {
         int expiredCount = 0;
         while (expiredCount < MAX_EXPIRIES_PER_TICK
                 && !deadlinesBySessionId.isEmpty()
                 && deadlinesBySessionId.get(deadlinesBySessionId.firstLongKey()) <= clock.getNanos()) {
             long sessionId = deadlinesBySessionId.firstLongKey();
             deadlinesBySessionId.removeFirstLong();
-            if (!mayExpire.test(sessionId)) {
-                deadlinesBySessionId.putAndMoveToLast(sessionId, clock.getNanos() + sessionTimeoutNanos);
-            } else if (sessions.hasSession(sessionId)) {
+            if (sessions.hasSession(sessionId)) {
                 expiredCount++;
                 editBatcher.proposeEdit(
                         Edit.newBuilder().setEndSessionId(sessionId).build(),

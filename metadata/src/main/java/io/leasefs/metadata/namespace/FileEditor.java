@@ -244,19 +244,41 @@ public final class FileEditor {
 
     /** Puts a file that has a writer into recovery. A repeated call must not restart a running recovery. */
     void revokeLease(long fileId) {
+        revokeLease(fileId, false);
+    }
+
+    /**
+     * A session can expire in an old copy of the log, whose lost edits have published the file. From log version 8 on, an
+     * unpublished file therefore moves to the trash, which is not purged until the chunk servers have confirmed the log.
+     */
+    void revokeLeaseOfEndedSession(long fileId) {
+        revokeLease(fileId, namespace.getLogFormatVersion() >= LogFormat.VERSION_8);
+    }
+
+    private void revokeLease(long fileId, boolean keepsUnpublishedFile) {
         FileInode file = requireNonNull(namespace.findFile(fileId));
         Lease lease = file.lease();
         if (lease == null || lease.isRevoked()) {
             return;
         }
         CreateFile publication = lease.publication();
-        if (file.isRemovedOnRevocation()) {
+        if (file.isRemovedOnRevocation() && !keepsUnpublishedFile) {
             namespace.removeFile(file);
             return;
         }
         startEpoch(file, new Lease(Lease.NO_SESSION_ID, lease.openChunks(), null));
         if (publication != null) {
-            moveIncompleteToTrash(fileId, publication);
+            moveIncompleteToTrash(fileId, file.isRemovedOnRevocation() ? normalizePath(publication) : publication);
+        }
+    }
+
+    private static CreateFile normalizePath(CreateFile publication) {
+        try {
+            return publication.toBuilder()
+                    .setPath(FilePath.parse(publication.getPath()).toString())
+                    .build();
+        } catch (LeaseFsException error) {
+            throw new IllegalStateException("the creation accepted this path", error);
         }
     }
 

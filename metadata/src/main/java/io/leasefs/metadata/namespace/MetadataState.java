@@ -563,7 +563,7 @@ public final class MetadataState {
     private void endSession(long sessionId) {
         if (sessions.endSession(sessionId)) {
             for (long fileId : openFiles.listFileIds(sessionId)) {
-                fileEditor.revokeLease(fileId);
+                fileEditor.revokeLeaseOfEndedSession(fileId);
             }
         }
     }

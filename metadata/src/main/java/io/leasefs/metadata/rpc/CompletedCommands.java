@@ -19,7 +19,8 @@ final class CompletedCommands {
     void runOnce(long commandId, Consumer<MetadataResponse> callback, Consumer<Consumer<MetadataResponse>> command) {
         MetadataResponse previousResponse = responsesById.get(commandId);
         if (previousResponse != null) {
-            callback.accept(previousResponse);
+            callback.accept(
+                    previousResponse.toBuilder().setIsRepeatedAnswer(true).build());
             return;
         }
         command.accept(response -> {

@@ -1,7 +1,5 @@
 package io.leasefs.metadata.rpc;
 
-import static java.util.Objects.requireNonNull;
-
 import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.lease.EpochSteps;
 import io.leasefs.metadata.lease.LeaseClock;
@@ -13,6 +11,7 @@ import io.leasefs.metadata.log.EditLog;
 import io.leasefs.metadata.log.ReadBatcher;
 import io.leasefs.metadata.log.Responses;
 import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.namespace.LogFormat;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.storage.LeaderContext;
 import io.leasefs.metadata.storage.StorageManager;
@@ -25,7 +24,6 @@ import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.LeaseId;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -187,8 +185,11 @@ public final class Leader implements LeaderContext {
         if (mayLackEdits()) {
             sessionMonitor.renewAllSessions();
         } else {
-            if (storage.getLeader().isLogConfirmed()) {
-                sessionMonitor.expireSessions(this::mayExpireSession);
+            // Before log version 8, a session's end removes its unpublished files, which lost edits may have published.
+            if (storage.getLeader().isLogConfirmed()
+                    && (state.getLogFormatVersion() >= LogFormat.VERSION_8
+                            || storage.getLeader().mayExpireFiles())) {
+                sessionMonitor.expireSessions();
             }
             if (storage.getLeader().mayExpireFiles()) {
                 lifecycle.runPeriodicWork();
@@ -196,14 +197,6 @@ public final class Leader implements LeaderContext {
             reclaimInodes();
         }
         storage.getLeader().runPeriodicWork();
-    }
-
-    /** A session's end removes its unpublished files, which lost edits may have published. So it waits like any expiry of a file. */
-    private boolean mayExpireSession(long sessionId) {
-        return storage.getLeader().mayExpireFiles()
-                || Arrays.stream(state.getOpenFiles().listFileIds(sessionId))
-                        .mapToObj(fileId -> requireNonNull(state.getNamespace().findFile(fileId)))
-                        .noneMatch(FileInode::isRemovedOnRevocation);
     }
 
     /** Keeps one reclaim edit in flight while deleted trees remain, so that other edits interleave with the steps. */

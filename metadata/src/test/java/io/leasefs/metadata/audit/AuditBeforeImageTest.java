@@ -45,7 +45,7 @@ class AuditBeforeImageTest {
         var server = new MetadataServer(
                 Reflection.newProxy(EventLoop.class, (_, _, _) -> 0L),
                 Runnable::run,
-                Reflection.newProxy(Network.class, (_, _, _) -> null),
+                Reflection.newProxy(Network.class, (_, _, _) -> 0L),
                 Reflection.newProxy(EditLog.class, (_, _, _) -> null),
                 MetadataSettings.DEFAULT,
                 NodeCredentials.createLoopback(Token.generateToken(), Token.generateToken())

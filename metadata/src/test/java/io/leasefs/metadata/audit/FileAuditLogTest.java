@@ -27,6 +27,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -187,7 +188,7 @@ class FileAuditLogTest {
         Failure failure =
                 Failure.newBuilder().setCode(ErrorCode.PERMISSION_DENIED).build();
         try (var log = new FileAuditLog(directory)) {
-            var auditor = new Auditor(log, () -> 0);
+            var auditor = new Auditor(log, () -> 0, Runnable::run);
             for (MetadataRequest.Builder request : List.of(deletion, rename, command)) {
                 auditor.recordRefusal(MetadataState.createEmpty(), "camera", request.build(), failure);
             }
@@ -220,11 +221,41 @@ class FileAuditLogTest {
                 .setRevokedTokenName("camera")
                 .build();
         try (var log = new FileAuditLog(directory)) {
-            new Auditor(log, () -> 0)
-                    .observeCommand(driver.getState(), "root", command)
+            new Auditor(log, () -> 0, Runnable::run)
+                    .observeCommand(
+                            driver.getState(),
+                            "root",
+                            MetadataRequest.newBuilder().setAdmin(command).build(),
+                            _ -> {})
                     .accept(MetadataResponse.getDefaultInstance());
 
             assertThat(readLines(log)).singleElement().asString().contains("\"arguments\":\"" + expectedName + "\"");
+        }
+    }
+
+    @Test
+    void answersCommandOnlyOnceItsLineIsInTheFile() throws IOException {
+        MetadataRequest request = MetadataRequest.newBuilder()
+                .setCommandId(-2)
+                .setAdmin(AdminRequest.newBuilder().setDecommissionServerName("chunk-1"))
+                .build();
+        var linesAtAnswer = new CompletableFuture<String>();
+        try (var log = new FileAuditLog(directory)) {
+            new Auditor(log, () -> 0, Runnable::run)
+                    .observeCommand(new StateDriver().getState(), "root", request, _ -> {
+                        try {
+                            linesAtAnswer.complete(Files.readString(
+                                    AuditFiles.listFiles(directory, "admin-").getFirst()));
+                        } catch (IOException | RuntimeException error) {
+                            linesAtAnswer.completeExceptionally(error);
+                        }
+                    })
+                    .accept(MetadataResponse.newBuilder()
+                            .setIsRepeatedAnswer(true)
+                            .build());
+
+            assertThat(linesAtAnswer.join())
+                    .contains("chunk-1", "\"result\":\"duplicate\"", "\"command_id\":\"fffffffffffffffe\"");
         }
     }
 

@@ -8,6 +8,7 @@ import io.leasefs.protocol.ChunkVersion;
 import io.leasefs.protocol.error.NotFoundException;
 import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.Delete;
+import io.leasefs.protocol.wire.DeletionCause;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.FileLease;
@@ -143,7 +144,24 @@ class NamespaceTest {
     }
 
     @Test
-    void deletesUnpublishedFileWhenItsSessionEnds() throws IOException {
+    void movesUnpublishedFileToTheTrashWhenItsSessionEnds() throws IOException {
+        FileLease lease = createUnpublishedFile("/published");
+
+        driver.applyEdit(Edit.newBuilder().setEndSessionId(driver.getSessionId()));
+        driver.reloadState();
+
+        TrashEntry entry = driver.getState().getNamespace().getTrash().findEntryOfPath("/published", 0);
+        assertThat(entry.contentId()).isEqualTo(lease.getFileId());
+        assertThat(entry.cause()).isEqualTo(DeletionCause.INCOMPLETE);
+        assertThat(driver.getState().getNamespace().findFile(lease.getFileId()).isRecovering())
+                .isTrue();
+        assertThat(driver.getFile("/file").isRecovering()).isTrue();
+    }
+
+    @Test
+    void version7DeletesUnpublishedFileWhenItsSessionEnds() throws IOException {
+        driver = new StateDriver(LogFormat.VERSION_7);
+        driver.createFile("/file", 0);
         FileLease lease = createUnpublishedFile("/published");
 
         driver.applyEdit(Edit.newBuilder().setEndSessionId(driver.getSessionId()));

@@ -17,7 +17,6 @@ import io.leasefs.protocol.wire.Maintenance;
 import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.TrashEntryStatus;
 import io.leasefs.testkit.Envelope;
-import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.MessageRewriter;
 import io.leasefs.testkit.MessageRule;
 import io.leasefs.testkit.SimulatedNode;
@@ -115,9 +114,11 @@ final class TrashTest extends LifecycleFixture {
                 .isOne();
         cluster.getChunkServers().forEach(SimulatedNode::startProcess);
         cluster.runFor(Duration.ofMinutes(1));
-        assertThat(listTrash("/")).isEmpty();
+        assertThat(listTrash("/")).extracting(entry -> entry.getPath()).containsExactly("/b");
         assertThat(cluster.getCommittedState().getOpenFiles().getOpenFileCount())
                 .isZero();
+        cluster.runFor(TRASH_PERIOD);
+        assertThat(listTrash("/")).isEmpty();
     }
 
     /** The one connected server may have been down during the lost edits. */
@@ -145,7 +146,7 @@ final class TrashTest extends LifecycleFixture {
     void newLeaderDiscardsNoUploadWhileMostChunkServersAreAwaited() throws IOException {
         SimulatedClient uploader = cluster.createClient();
         cluster.waitForResult(
-                uploader.getAsyncClient().createFile("/a", CreateOptions.DEFAULT.withPublishOnClose(true)));
+                uploader.getAsyncClient().createFile("//a", CreateOptions.DEFAULT.withPublishOnClose(true)));
         uploader.crashProcess();
         cluster.getServers().forEach(SimulatedNode::crashProcess);
 
@@ -154,8 +155,10 @@ final class TrashTest extends LifecycleFixture {
         cluster.runFor(
                 ClusterOptions.DEFAULT.metadataSettings().partitionHoldTimeout().minusSeconds(10));
 
-        assertThat(cluster.getCommittedState().getOpenFiles().getOpenFileCount())
-                .isOne();
+        assertThat(listTrash("/")).singleElement().satisfies(entry -> {
+            assertThat(entry.getPath()).isEqualTo("/a");
+            assertThat(entry.getCause()).isEqualTo(DeletionCause.INCOMPLETE);
+        });
         cluster.getChunkServers().forEach(SimulatedNode::startProcess);
         cluster.runFor(Duration.ofMinutes(1));
         assertThat(cluster.getCommittedState().getOpenFiles().getOpenFileCount())
@@ -178,7 +181,6 @@ final class TrashTest extends LifecycleFixture {
     }
 
     @Test
-    @ExpectedFailure("while most chunk servers are awaited, one unpublished file keeps all files of its session open")
     void newLeaderClosesOtherFileOfSessionWithUploadWhileMostChunkServersAreAwaited() throws IOException {
         SimulatedClient writerClient = cluster.createClient();
         writerClient.createFile("/a");

@@ -5,6 +5,8 @@ import static io.leasefs.protocol.security.Permission.READ;
 import static io.leasefs.protocol.security.Permission.WRITE;
 import static io.leasefs.protocol.wire.ErrorCode.PERMISSION_DENIED;
 import static io.leasefs.protocol.wire.ErrorCode.UNAUTHENTICATED;
+import static io.leasefs.simulator.scenario.Messages.matchDestination;
+import static io.leasefs.simulator.scenario.Messages.matchSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -334,6 +336,36 @@ final class AccessControlTest extends ScenarioFixture {
         assertFailure(readers.get("moved").read(0, buffer), PermissionDeniedException.class);
         cluster.waitForResult(readers.get("kept").read(0, buffer));
         assertThat(buffer.array()).isEqualTo(bytes);
+    }
+
+    /** The follower's lists are held, as a revoked client would ignore their refusals. */
+    @Test
+    void revokedFollowerStopsSeeingFlushesAndOtherFollowerSeesEachAtOnce() throws IOException {
+        Recording recording = startRecording(100);
+        SimulatedClient revokedClient = createClient(createToken("revoked", "/", READ));
+        AsyncReader revokedReader =
+                cluster.waitForResult(revokedClient.getAsyncClient().openFile(PATH));
+        AsyncReader keptReader = cluster.waitForResult(
+                createClient(createToken("kept", "/", READ)).getAsyncClient().openFile(PATH));
+        var _ = revokedReader.waitForData(Long.MAX_VALUE);
+        runForSeconds(1);
+        cluster.getMetadataServers()
+                .forEach(server ->
+                        network.holdMessages(matchSource(revokedClient).and(matchDestination(server))));
+        cluster.waitForResult(client.getAsyncClient().revokeToken("revoked"));
+
+        for (int length = 100; length < 170; length++) {
+            cluster.waitForResult(client.getAsyncClient().createDirectory("/" + length, false));
+            CompletableFuture<Long> wait = keptReader.waitForData(length);
+            runForSeconds(1);
+            recording.flushBytes(1);
+            cluster.runFor(Duration.ofMillis(20));
+            assertThat(wait).isCompletedWithValue(length + 1L);
+        }
+
+        CompletableFuture<Long> revokedWait = revokedReader.waitForData(169);
+        runForSeconds(1);
+        assertThat(revokedWait).isNotCompleted();
     }
 
     @Test

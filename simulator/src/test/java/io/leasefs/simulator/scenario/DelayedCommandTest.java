@@ -1,6 +1,7 @@
 package io.leasefs.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.leasefs.metadata.audit.AuditEvent;
 import io.leasefs.metadata.audit.AuditLog;
@@ -14,7 +15,6 @@ import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.ReadAudit;
 import io.leasefs.testkit.Envelope;
-import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.MessageRule;
 import io.leasefs.testkit.servers.SimulatedChunkServer;
 import io.leasefs.testkit.servers.SimulatedMetadataServer;
@@ -56,7 +56,6 @@ class DelayedCommandTest extends ScenarioFixture {
     }
 
     @Test
-    @ExpectedFailure("the audit log records a suppressed duplicate of a command as another success")
     void auditLogDoesNotShowDelayedDecommissionAsExecuted() throws IOException {
         var auditLog = new MemoryAuditLog(new ArrayList<>());
         for (SimulatedMetadataServer server : cluster.getMetadataServers()) {
@@ -67,12 +66,16 @@ class DelayedCommandTest extends ScenarioFixture {
 
         assertDelayedDecommissionHasNoEffect();
 
-        assertThat(auditLog.events())
-                .filteredOn(event -> event.failure() == null)
-                .map(event -> ((AdminRequest) event.request()).getCommandCase())
+        List<AuditEvent> events = auditLog.events();
+        assertThat(events)
+                .extracting(event -> ((AdminRequest) event.request()).getCommandCase(), AuditEvent::describeResult)
                 .containsExactly(
-                        AdminRequest.CommandCase.DECOMMISSION_SERVER_NAME,
-                        AdminRequest.CommandCase.RECOMMISSION_SERVER_NAME);
+                        tuple(AdminRequest.CommandCase.DECOMMISSION_SERVER_NAME, "ok"),
+                        tuple(AdminRequest.CommandCase.RECOMMISSION_SERVER_NAME, "ok"),
+                        tuple(AdminRequest.CommandCase.DECOMMISSION_SERVER_NAME, "duplicate"));
+        assertThat(events.getLast().commandId())
+                .isEqualTo(events.getFirst().commandId())
+                .isNotEqualTo(events.get(1).commandId());
     }
 
     @Test
