@@ -13,7 +13,6 @@ import io.leasefs.protocol.wire.MetadataRequest;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +28,7 @@ public final class TokenConnectionLimit {
     private final long maxCount;
     private final long unreservedCount;
     private final Failure refusal;
-    private final Map<Connection<?>, TrackedConnection> trackedConnections = new IdentityHashMap<>();
+    private final IdentityHashMap<Connection<?>, TrackedConnection> trackedConnections = new IdentityHashMap<>();
     private final Multiset<String> chargedTokenNames = HashMultiset.create();
 
     public TokenConnectionLimit(EventLoop loop, long descriptorLimit) {

@@ -1,5 +1,7 @@
 package io.leasefs.metadata.namespace;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
@@ -58,10 +60,10 @@ public final class SalvagedRanges {
 
     List<LeaseRange> encodeRanges() {
         return rangesByFileIdAndEpoch.cellSet().stream()
-                .flatMap(cell -> cell.getValue().asRanges().stream()
+                .flatMap(cell -> requireNonNull(cell.getValue()).asRanges().stream()
                         .map(range -> LeaseRange.newBuilder()
-                                .setFileId(cell.getRowKey())
-                                .setEpoch(cell.getColumnKey())
+                                .setFileId(requireNonNull(cell.getRowKey()))
+                                .setEpoch(requireNonNull(cell.getColumnKey()))
                                 .setStartOffset(range.lowerEndpoint())
                                 .setEndOffset(range.upperEndpoint())
                                 .build()))

@@ -1,6 +1,7 @@
 package io.leasefs.metadata.restore;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.LinkedListMultimap;
@@ -102,8 +103,10 @@ final class LostLease {
                 offset < endOffset;
                 offset = ranges.getLast().upperEndpoint()) {
             long reachedOffset = offset;
-            while (intactExtents.hasNext() && intactExtents.peek().getStartOffset() <= offset) {
-                reachedOffset = Math.max(reachedOffset, intactExtents.next().getEndOffset());
+            while (intactExtents.hasNext()
+                    && requireNonNull(intactExtents.peek()).getStartOffset() <= offset) {
+                reachedOffset = Math.max(
+                        reachedOffset, requireNonNull(intactExtents.next()).getEndOffset());
             }
             checkArgument(reachedOffset > offset, "no replica has an intact packet at offset %s", offset);
             ranges.add(Range.closedOpen(offset, Math.min(reachedOffset, endOffset)));
