@@ -41,6 +41,8 @@ final class FaultBudget {
 
     private final Map<Long, CreateReplica> creationsByPipelineId = new HashMap<>();
 
+    private boolean allowsRefunds = true;
+
     FaultBudget(SimulatedCluster cluster) {
         this.cluster = cluster;
         logGroup = cluster.getLogGroup();
@@ -53,7 +55,7 @@ final class FaultBudget {
 
     /** Returns whether {@code server} may be damaged now, and if so counts it as damaged. */
     boolean tryDamageServer(SimulatedChunkServer server) {
-        if (isDamageRepaired()) {
+        if (allowsRefunds && isDamageRepaired()) {
             chargedServers.clear();
             chargedStorageIds.clear();
         }
@@ -122,6 +124,11 @@ final class FaultBudget {
                         .allMatch(index -> cluster.listSealedReplicaHolders(new ChunkId(file.id(), index))
                                         .size()
                                 == Protocols.REPLICA_COUNT);
+    }
+
+    /** Makes a damaged server count for the rest of the run. */
+    void disableRefunds() {
+        allowsRefunds = false;
     }
 
     void recordDiskOutage(SimulatedChunkServer server) {

@@ -75,6 +75,11 @@ final class FaultSchedule {
         scheduleNextFault();
     }
 
+    /** Follows a restore, after which no metadata server has a disk of the lost log. */
+    void takeLogSnapshots() {
+        cluster.getMetadataServers().forEach(injector::takeSnapshot);
+    }
+
     void endFaults() {
 
         armedTriggers.clear();

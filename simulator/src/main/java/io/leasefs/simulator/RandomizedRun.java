@@ -19,6 +19,7 @@ import io.leasefs.testkit.servers.SimulatedChunkServer;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One seed: a random cluster runs a random workload under random faults, and must then recover completely. */
@@ -52,10 +53,19 @@ public final class RandomizedRun {
 
     /** Runs the seed of a {@code scheduler} that has not been used yet. */
     public static Result runSimulation(Scheduler scheduler) {
+        return runSimulation(scheduler, RandomizedRun::runPhases);
+    }
+
+    /** Runs only the phase with restores, which a quarter of the seeds of {@link #runSimulation} end with. */
+    public static Result runRestoreSimulation(Scheduler scheduler) {
+        return runSimulation(scheduler, RandomizedRun::runRestores);
+    }
+
+    private static Result runSimulation(Scheduler scheduler, Consumer<RandomizedRun> phases) {
         var run = new RandomizedRun(scheduler);
         Throwable failure = null;
         try {
-            run.runPhases();
+            phases.accept(run);
         } catch (AssertionError | RuntimeException | StackOverflowError error) {
             scheduler.writeTrace("FAILED %s", error);
             failure = error;
@@ -89,12 +99,23 @@ public final class RandomizedRun {
         faults.endFaults();
         new LivenessChecker(cluster, workload).checkRecovery();
 
-        // This draw comes last, so that the scenario changes nothing in the run before it.
+        // These draws come last, so that the scenarios change nothing in the run before them.
         if (scheduler.drawChance(0.05)) {
             cluster.getServers().forEach(SimulatedNode::cutPower);
             LateFenceScenario.runScenario(scheduler, cluster.getOptions().storeType());
             statistics.countEvent("late fence scenarios");
+        } else if (scheduler.drawChance(0.25)) {
+            cluster.getNodes().forEach(SimulatedNode::cutPower);
+            runRestores();
         }
+    }
+
+    private void runRestores() {
+        var cluster = new SimulatedCluster(scheduler, drawOptions());
+        scheduler.writeTrace("%s", cluster.getOptions());
+        drawTiming(cluster);
+        countProtocolSteps(cluster);
+        new RestoreRun(cluster, statistics).runRestores();
     }
 
     private ClusterOptions drawOptions() {

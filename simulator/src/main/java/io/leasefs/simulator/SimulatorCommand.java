@@ -36,6 +36,9 @@ public final class SimulatorCommand implements Callable<Integer> {
     @Option(names = "--max-failures", paramLabel = "COUNT", description = "Stop after this many failed seeds.")
     private int maxFailureCount = 20;
 
+    @Option(names = "--restores", description = "Run only the phase that restores backups, in every seed.")
+    private boolean runsRestoresOnly;
+
     @Option(names = "--statistics", description = "Print the counts of faults, operations and protocol steps.")
     private boolean printsStatistics;
 
@@ -69,6 +72,12 @@ public final class SimulatorCommand implements Callable<Integer> {
         return (replaySeed != null ? replaySeed(replaySeed) : runSeeds()) ? 0 : 1;
     }
 
+    private RandomizedRun.Result runSeed(Scheduler scheduler) {
+        return runsRestoresOnly
+                ? RandomizedRun.runRestoreSimulation(scheduler)
+                : RandomizedRun.runSimulation(scheduler);
+    }
+
     private boolean replaySeed(long seed) {
         var output = new PrintStream(new BufferedOutputStream(System.out), false, StandardCharsets.UTF_8);
         var scheduler = new Scheduler(seed);
@@ -78,7 +87,7 @@ public final class SimulatorCommand implements Callable<Integer> {
             }
         });
         TraceAppender.routeLogs(scheduler, Level.DEBUG);
-        RandomizedRun.Result result = RandomizedRun.runSimulation(scheduler);
+        RandomizedRun.Result result = runSeed(scheduler);
         if (result.failure() != null) {
             result.failure().printStackTrace(output);
         }
@@ -100,7 +109,7 @@ public final class SimulatorCommand implements Callable<Integer> {
                             index < seedCount && failureCount < maxFailureCount;
                             index = nextIndex.getAndIncrement()) {
                         long seed = firstSeed + index;
-                        recordResult(seed, RandomizedRun.runSimulation(new Scheduler(seed)));
+                        recordResult(seed, runSeed(new Scheduler(seed)));
                     }
                 });
             }

@@ -75,6 +75,11 @@ final class DiscardChecker {
     /** A server's sealed replicas of one chunk and version share a claim. This counts the reported ones beyond the first. */
     private final Multiset<ReplicaKey> sharedClaims = HashMultiset.create();
 
+    /** The servers that may still run commands of the log that a restore has replaced, whose state is no longer at hand. */
+    private final Set<SimulatedChunkServer> serversOfLostLog = new HashSet<>();
+
+    private long lastLostTerm;
+
     DiscardChecker(SimulatedServers cluster) {
         this.cluster = cluster;
     }
@@ -91,6 +96,11 @@ final class DiscardChecker {
         });
         cluster.getNetwork().observeDeliveries(this::recordDelivery);
         cluster.getNetwork().observeSends(this::recordSend);
+    }
+
+    void recordRestore() {
+        serversOfLostLog.addAll(cluster.getChunkServers());
+        lastLostTerm = cluster.getLogGroup().getTerm();
     }
 
     /** A violation is thrown by the next event, because the server's futures would wrap it. */
@@ -134,7 +144,7 @@ final class DiscardChecker {
             addSealedClaim(key.storageId(), file.id(), chunkId.chunkIndex(), replica.getVersion());
         }
         Long writerEpoch = writerEpochsByChunk.get(chunk);
-        if (writerEpoch != null) {
+        if (writerEpoch != null && !serversOfLostLog.contains(server)) {
             RangeSet<Long> discardedRanges =
                     TreeRangeSet.create(findListedRanges(file, writerEpoch).subRangeSet(heldRange));
             discardedRanges.remove(keptRange);
@@ -223,6 +233,9 @@ final class DiscardChecker {
             }
         } else if (envelope.message() instanceof ReportMessage message
                 && cluster.getNode(envelope.source()) instanceof SimulatedChunkServer server) {
+            if (message.getTermAccepted().getTerm() > lastLostTerm) {
+                serversOfLostLog.remove(server);
+            }
             message.getChanges().getReplicasList().forEach(report -> recordReport(server.getStorageId(), report));
             for (var reader = new SliceReader(message.getSlice()); reader.readReplica(); ) {
                 addSealedClaim(server.getStorageId(), reader.getFileId(), reader.getChunkIndex(), reader.getVersion());

@@ -203,6 +203,7 @@ public class SimulatedServers {
     public void restoreBackup(ByteString backup) throws IOException {
         metadataServers.forEach(SimulatedNode::crashProcess);
         scheduler.writeTrace("FAULT restore a backup");
+        discardChecker.recordRestore();
         history.restoreImage(backup);
         logGroup.restoreImage(backup);
         metadataServers.forEach(SimulatedNode::startProcess);
