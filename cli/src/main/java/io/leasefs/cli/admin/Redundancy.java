@@ -99,6 +99,11 @@ final class Redundancy {
         List<String> problems = new ArrayList<>();
         members.forEach(
                 member -> findMemberProblem(leader.getServer(), group, member).ifPresent(problems::add));
+        // A leader of this release does not finish that check, so the upgrade must wait for it.
+        if (leader.getStorage().getUncheckedServerCount() > 0) {
+            problems.add(leader.getStorage().getUncheckedServerCount()
+                    + " chunk servers are checking their replicas after a restore by release 0.3.0");
+        }
         List<String> fullMembers =
                 members.stream().filter(member -> hasFullDisk(group, member)).toList();
         // A leader with a nearly full disk refuses new files and chunks, so one member with space must remain.

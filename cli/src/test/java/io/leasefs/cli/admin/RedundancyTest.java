@@ -103,6 +103,18 @@ final class RedundancyTest {
     }
 
     @Test
+    void upgradeWaitsForTheReplicaCheckOfTheEarlierRelease() {
+        ClusterStatus.Builder status = ClusterStatus.newBuilder();
+        status.getStorageBuilder().setIsViewComplete(true).setUncheckedServerCount(2);
+        String expectedProblem = "2 chunk servers are checking their replicas after a restore by release 0.3.0";
+
+        assertThat(Redundancy.listProblems(status.build(), new GroupStatus(Map.of())))
+                .containsExactly(expectedProblem);
+        assertThat(Redundancy.listMemberProblems(status.build(), new GroupStatus(Map.of())))
+                .containsExactly(expectedProblem);
+    }
+
+    @Test
     void maintenanceDoesNotEndWithoutDeadServerOrNeededDisk() {
         StorageStatus.Builder storage = StorageStatus.newBuilder().setIsViewComplete(true);
         ChunkServerStatus.Builder server = storage.addServersBuilder()
