@@ -77,6 +77,7 @@ describes the code of its time, and some of the commits that it names are not in
 - [membership](membership.md): membership changes, leadership transfer and rolling restarts
 - [scheduled-backups](scheduled-backups.md): who writes them, and a retention that an old log cannot defeat
 - [backup-and-restore](backup-and-restore.md): a restore that reuses no id and deletes no newer replica
+- [salvage](salvage.md): a restore copies the lost log's bytes, instead of deciding its extents again
 
 ## Access and retention
 

@@ -50,7 +50,6 @@ One run with 31.2 M chunks, 9,000 open files and 2,500 emulated chunk servers, o
 so the times are loose upper bounds: a 155 MB backup in 13 s, the restore in 2 s, a complete view 21 s after the start,
 and all 9,000 files closed 5 s later. The full 312 M chunks were not run.
 
-## Not done
+## Later
 
-Chunks beyond those that the backup lists could be adopted too. After a lost recovery and append, two chunks can hold
-different bytes for one offset, so that needs a rule of its own.
+The adoption of sealed replicas that this entry describes was replaced by a [salvage](salvage.md).
