@@ -70,9 +70,7 @@ public final class SyntheticContainers {
     }
 
     public static byte[] createMp4Header() {
-        return Bytes.concat(
-                createBox("ftyp", new byte[16]),
-                createBox("moov", Bytes.concat(createBox("trak", new byte[40]), createBox("mvex", new byte[32]))));
+        return Bytes.concat(createBox("ftyp", new byte[16]), createBox("moov", createBox("mvex", new byte[80])));
     }
 
     public static byte[] createFragment(byte[] samples) {

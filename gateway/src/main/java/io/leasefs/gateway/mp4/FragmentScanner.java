@@ -5,9 +5,15 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.google.common.collect.ImmutableList;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
-import io.leasefs.gateway.mp4.Mp4Boxes.Header;
-import io.leasefs.gateway.mp4.Mp4Boxes.UnindexableException;
 import io.leasefs.gateway.mp4.Mp4Index.Fragment;
+import io.leasefs.gateway.mp4.Mp4Index.Samples;
+import io.leasefs.media.mp4.MalformedMp4Exception;
+import io.leasefs.media.mp4.Mp4Box;
+import io.leasefs.media.mp4.Mp4Fragment;
+import io.leasefs.media.mp4.Mp4Movie;
+import io.leasefs.media.mp4.Mp4Track;
+import io.leasefs.media.mp4.Sample;
+import io.leasefs.media.mp4.TrackFragment;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -32,6 +38,7 @@ final class FragmentScanner {
     private static final int FIRST_READ_BYTES = 4096;
     private static final int MAX_PARSED_BOX_BYTES = 4 << 20;
     private static final int MAX_HEADER_BOX_COUNT = 16;
+    private static final int MAX_TRACK_COUNT = 16;
 
     /** Bounds the work for a file of tiny boxes. A recording has one step per fragment. */
     private static final int MAX_STEP_COUNT = 250_000;
@@ -40,7 +47,7 @@ final class FragmentScanner {
     private static final byte[] FRAGMENT_SIGNATURE = "moof\0\0\0\20mfhd".getBytes(ISO_8859_1);
 
     /** A fragment with its media data, or any other top-level box. It may end after the scanned length. */
-    private record Step(long endOffset, List<Mp4Track.Samples> samples) {}
+    private record Step(long endOffset, List<Samples> samples) {}
 
     private final Mp4Indexer.FileReader file;
     private final long length;
@@ -52,30 +59,34 @@ final class FragmentScanner {
     }
 
     /** Returns an index without fragments. */
-    Mp4Index scanHeader() throws IOException, UnindexableException {
+    Mp4Index scanHeader() throws IOException, MalformedMp4Exception {
         long offset = 0;
         for (int boxCount = 0; boxCount < MAX_HEADER_BOX_COUNT; boxCount++) {
-            Header header = Mp4Boxes.parseHeader(readBytes(offset, Mp4Boxes.MAX_HEADER_BYTES));
-            if (header.type().equals("mdat") || header.boxBytes() > length - offset) {
+            Mp4Box header = Mp4Box.parseHeader(readBytes(offset, Mp4Box.MAX_HEADER_BYTES));
+            if (header.getType().equals("mdat") || header.getSize() > length - offset) {
                 break;
             }
-            if (header.type().equals("moov")) {
-                ByteBuffer moov = getPayload(offset, header, ByteBuffer.allocate(0));
-                List<Mp4Track> tracks = Mp4Track.parseMovie(moov);
-                ByteString emptiedMovie = Mp4Track.removeSamples(moov) ? ByteString.copyFrom(moov) : ByteString.EMPTY;
-                return new Mp4Index(tracks, offset + header.boxBytes(), emptiedMovie, ImmutableList.of());
+            if (header.getType().equals("moov")) {
+                Mp4Box box = readBox(offset, header);
+                Mp4Movie movie = Mp4Movie.parseMovie(box);
+                if (movie.tracks().isEmpty() || movie.tracks().size() > MAX_TRACK_COUNT) {
+                    throw new MalformedMp4Exception(
+                            "the file has " + movie.tracks().size() + " tracks");
+                }
+                ByteString emptiedMovie = movie.hasSamples() ? ByteString.copyFrom(box.bytes()) : ByteString.EMPTY;
+                return new Mp4Index(movie, offset + header.getSize(), emptiedMovie, ImmutableList.of());
             }
-            offset += header.boxBytes();
+            offset += header.getSize();
         }
-        throw new UnindexableException("the file does not start with a complete moov box");
+        throw new MalformedMp4Exception("the file does not start with a complete moov box");
     }
 
-    Mp4Index extendIndex(Mp4Index index) throws IOException, UnindexableException {
+    Mp4Index extendIndex(Mp4Index index) throws IOException, MalformedMp4Exception {
         long offset = index.getEndOffset();
-        scanPartsInParallel(index.getTracks(), offset);
+        scanPartsInParallel(index.getMovie(), offset);
         var fragments = ImmutableList.<Fragment>builder().addAll(index.getFragments());
-        while (length - offset >= Mp4Boxes.MAX_HEADER_BYTES) {
-            Step step = getStep(index.getTracks(), offset);
+        while (length - offset >= Mp4Box.MAX_HEADER_BYTES) {
+            Step step = getStep(index.getMovie(), offset);
             if (step.endOffset() > length) {
                 break;
             }
@@ -84,26 +95,26 @@ final class FragmentScanner {
             }
             offset = step.endOffset();
         }
-        return new Mp4Index(index.getTracks(), index.getHeaderLength(), index.getEmptiedMovie(), fragments.build());
+        return new Mp4Index(index.getMovie(), index.getHeaderLength(), index.getEmptiedMovie(), fragments.build());
     }
 
-    private void scanPartsInParallel(List<Mp4Track> tracks, long startOffset) {
+    private void scanPartsInParallel(Mp4Movie movie, long startOffset) {
         long partBytes = Math.max(MIN_PART_BYTES, Math.ceilDiv(length - startOffset, MAX_THREAD_COUNT));
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             for (long offset = startOffset; offset < length; offset += partBytes) {
                 long partOffset = offset;
-                threads.execute(() -> scanPart(tracks, partOffset, Math.min(length, partOffset + partBytes)));
+                threads.execute(() -> scanPart(movie, partOffset, Math.min(length, partOffset + partBytes)));
             }
         }
     }
 
-    private void scanPart(List<Mp4Track> tracks, long startOffset, long endOffset) {
+    private void scanPart(Mp4Movie movie, long startOffset, long endOffset) {
         try {
             long offset = findFragment(startOffset, Math.min(endOffset, startOffset + MAX_SEARCH_BYTES));
             while (offset >= 0 && offset < endOffset) {
-                offset = getStep(tracks, offset).endOffset();
+                offset = getStep(movie, offset).endOffset();
             }
-        } catch (IOException | UnindexableException _) {
+        } catch (IOException | MalformedMp4Exception _) {
             // The error can be ignored here. If the signature was a real fragment, the sequential pass reports the same
             // error.
         }
@@ -120,58 +131,75 @@ final class FragmentScanner {
         return -1;
     }
 
-    private Step getStep(List<Mp4Track> tracks, long offset) throws IOException, UnindexableException {
+    private Step getStep(Mp4Movie movie, long offset) throws IOException, MalformedMp4Exception {
         Step step = stepsByOffset.get(offset);
         if (step == null) {
             if (stepsByOffset.size() > MAX_STEP_COUNT) {
-                throw new UnindexableException("the file has more than " + MAX_STEP_COUNT + " fragments or boxes");
+                throw new MalformedMp4Exception("the file has more than " + MAX_STEP_COUNT + " fragments or boxes");
             }
-            step = readStep(tracks, offset);
+            step = readStep(movie, offset);
             stepsByOffset.put(offset, step);
         }
         return step;
     }
 
-    private Step readStep(List<Mp4Track> tracks, long offset) throws IOException, UnindexableException {
+    private Step readStep(Mp4Movie movie, long offset) throws IOException, MalformedMp4Exception {
         ByteBuffer bytes = readBytes(offset, FIRST_READ_BYTES);
-        Header header = Mp4Boxes.parseHeader(bytes);
-        if (header.boxBytes() > length - offset - Mp4Boxes.MAX_HEADER_BYTES) {
+        Mp4Box header = Mp4Box.parseHeader(bytes);
+        if (header.getSize() > length - offset - Mp4Box.MAX_HEADER_BYTES) {
             return new Step(Long.MAX_VALUE, List.of());
         }
-        long endOffset = offset + header.boxBytes();
-        if (header.type().equals("moov")) {
+        long endOffset = offset + header.getSize();
+        if (header.getType().equals("moov")) {
             // Its fragments have other tracks and times than those before it.
-            throw new UnindexableException("a second stream starts at offset " + offset);
+            throw new MalformedMp4Exception("a second stream starts at offset " + offset);
         }
-        if (!header.type().equals("moof")) {
+        if (!header.getType().equals("moof")) {
             return new Step(endOffset, List.of());
         }
-        Header mediaData = Mp4Boxes.parseHeader(
-                header.boxBytes() + Mp4Boxes.MAX_HEADER_BYTES <= bytes.limit()
-                        ? bytes.slice((int) header.boxBytes(), Mp4Boxes.MAX_HEADER_BYTES)
-                        : readBytes(endOffset, Mp4Boxes.MAX_HEADER_BYTES));
-        if (!mediaData.type().equals("mdat")) {
-            throw new UnindexableException("no mdat box follows the moof box at offset " + offset);
+        Mp4Box mediaData = Mp4Box.parseHeader(
+                header.getSize() + Mp4Box.MAX_HEADER_BYTES <= bytes.limit()
+                        ? bytes.slice((int) header.getSize(), Mp4Box.MAX_HEADER_BYTES)
+                        : readBytes(endOffset, Mp4Box.MAX_HEADER_BYTES));
+        if (!mediaData.getType().equals("mdat")) {
+            throw new MalformedMp4Exception("no mdat box follows the moof box at offset " + offset);
         }
-        ByteBuffer moof = getPayload(offset, header, bytes);
-        var allSamples = new ArrayList<Mp4Track.Samples>();
-        for (Mp4Track track : tracks) {
-            Mp4Track.Samples samples = track.parseFragment(offset, moof);
-            if (samples != null) {
-                allSamples.add(samples);
-            }
-        }
-        return new Step(endOffset + Math.min(mediaData.boxBytes(), length), List.copyOf(allSamples));
+        var fragment = new Mp4Fragment(readBox(offset, header), offset, movie);
+        return new Step(endOffset + Math.min(mediaData.getSize(), length), summarizeTracks(movie, fragment, offset));
     }
 
-    private ByteBuffer getPayload(long offset, Header header, ByteBuffer knownBytes)
-            throws IOException, UnindexableException {
-        if (header.boxBytes() > MAX_PARSED_BOX_BYTES) {
-            throw new UnindexableException("a %s box has %d bytes".formatted(header.type(), header.boxBytes()));
+    private static List<Samples> summarizeTracks(Mp4Movie movie, Mp4Fragment fragment, long offset)
+            throws MalformedMp4Exception {
+        if (fragment.getTracks().stream().anyMatch(track -> track.hasAbsoluteOffsets() || !track.hasStartTime())) {
+            throw new MalformedMp4Exception(
+                    "the fragment at offset " + offset + " has absolute offsets, or no decoding time");
         }
-        int boxBytes = (int) header.boxBytes();
-        ByteBuffer box = boxBytes <= knownBytes.limit() ? knownBytes : readBytes(offset, boxBytes);
-        return box.slice(header.headerBytes(), boxBytes - header.headerBytes());
+        var allSamples = new ArrayList<Samples>();
+        for (Mp4Track track : movie.tracks()) {
+            List<TrackFragment> parts = fragment.findTracks(track.id());
+            if (!parts.isEmpty()) {
+                TrackFragment part = parts.getFirst();
+                Sample keyFrame = part.findFirstKeyFrame();
+                allSamples.add(new Samples(
+                        track.id(),
+                        offset,
+                        part.getStartTime(),
+                        part.getEndTime(),
+                        part.startsWithKeyFrame(),
+                        keyFrame == null ? Mp4Index.NO_KEY_FRAME : keyFrame.getPresentationTime()));
+            }
+        }
+        return List.copyOf(allSamples);
+    }
+
+    /** Reads the rest of the box, unless {@code start} has it. */
+    private Mp4Box readBox(long offset, Mp4Box start) throws IOException, MalformedMp4Exception {
+        if (start.getSize() > MAX_PARSED_BOX_BYTES) {
+            throw new MalformedMp4Exception("a %s box has %d bytes".formatted(start.getType(), start.getSize()));
+        }
+        int boxBytes = (int) start.getSize();
+        return new Mp4Box(
+                boxBytes <= start.bytes().limit() ? start.bytes().slice(0, boxBytes) : readBytes(offset, boxBytes));
     }
 
     private ByteBuffer readBytes(long offset, int maxBytes) throws IOException {

@@ -4,7 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
-import io.leasefs.gateway.mp4.Mp4Track.Samples;
+import io.leasefs.media.mp4.Mp4Movie;
+import io.leasefs.media.mp4.Mp4Track;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -19,16 +20,35 @@ public final class Mp4Index {
     private static final int VERSION_1 = 1 << 24;
     private static final int STARTS_WITH_KEY_FRAME = 0x9000_0000;
 
+    static final long NO_KEY_FRAME = Long.MAX_VALUE;
+
     record Fragment(long endOffset, List<Samples> samples) {}
 
-    private final List<Mp4Track> tracks;
+    /**
+     * The samples of one track in the fragment at {@code fragmentOffset}.
+     *
+     * @param firstKeyFrameTime the presentation time of the first key frame, or {@link #NO_KEY_FRAME}
+     */
+    record Samples(
+            long trackId,
+            long fragmentOffset,
+            long startTime,
+            long endTime,
+            boolean startsWithKeyFrame,
+            long firstKeyFrameTime) {
+        boolean hasKeyFrameUntil(double maxPresentationTime) {
+            return firstKeyFrameTime != NO_KEY_FRAME && firstKeyFrameTime <= maxPresentationTime;
+        }
+    }
+
+    private final Mp4Movie movie;
     private final long headerLength;
     private final ByteString emptiedMovie;
     private final ImmutableList<Fragment> fragments;
 
-    Mp4Index(List<Mp4Track> tracks, long headerLength, ByteString emptiedMovie, ImmutableList<Fragment> fragments) {
+    Mp4Index(Mp4Movie movie, long headerLength, ByteString emptiedMovie, ImmutableList<Fragment> fragments) {
         this.emptiedMovie = emptiedMovie;
-        this.tracks = tracks;
+        this.movie = movie;
         this.headerLength = headerLength;
         this.fragments = fragments;
     }
@@ -55,7 +75,7 @@ public final class Mp4Index {
 
     /** Returns the offset of the last fragment that has a key frame that is presented at or before {@code seconds}. */
     public long findOffset(double seconds) {
-        Mp4Track track = tracks.getFirst();
+        Mp4Track track = movie.tracks().getFirst();
         return listSamples(track).stream()
                 .filter(samples -> samples.hasKeyFrameUntil(track.convertToTrackTime(seconds)))
                 .mapToLong(Samples::fragmentOffset)
@@ -67,18 +87,18 @@ public final class Mp4Index {
      * fragment of every track, because ffmpeg's demuxer, which Chromium uses too, skips unlisted ones after a seek.
      */
     public ByteBuffer encodeSegmentIndex() {
-        ByteBuffer boxes = ByteBuffer.allocate(tracks.stream()
+        ByteBuffer boxes = ByteBuffer.allocate(movie.tracks().stream()
                 .map(this::listSamples)
                 .mapToInt(allSamples -> SIDX_HEADER_BYTES
                                 * countReferencesByFirstIndex(allSamples).size()
                         + REFERENCE_BYTES * allSamples.size())
                 .sum());
-        tracks.forEach(track -> encodeTrack(track, boxes));
+        movie.tracks().forEach(track -> encodeTrack(track, boxes));
         return boxes.flip();
     }
 
-    List<Mp4Track> getTracks() {
-        return tracks;
+    Mp4Movie getMovie() {
+        return movie;
     }
 
     ImmutableList<Fragment> getFragments() {
@@ -87,7 +107,7 @@ public final class Mp4Index {
 
     Mp4Index truncateTo(long length) {
         return new Mp4Index(
-                tracks,
+                movie,
                 headerLength,
                 emptiedMovie,
                 fragments.stream()

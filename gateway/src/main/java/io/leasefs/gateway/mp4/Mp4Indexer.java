@@ -4,7 +4,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
-import io.leasefs.gateway.mp4.Mp4Boxes.UnindexableException;
+import io.leasefs.media.mp4.MalformedMp4Exception;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -67,7 +67,7 @@ public final class Mp4Indexer {
                 indexesByFileId.put(fileId, index);
             }
             return Optional.of(index.truncateTo(length));
-        } catch (UnindexableException _) {
+        } catch (MalformedMp4Exception _) {
             return Optional.empty();
         }
     }

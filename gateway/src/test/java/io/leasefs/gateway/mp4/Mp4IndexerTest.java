@@ -9,7 +9,8 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import io.leasefs.gateway.mp4.Mp4Index.Fragment;
-import io.leasefs.gateway.mp4.Mp4Track.Samples;
+import io.leasefs.gateway.mp4.Mp4Index.Samples;
+import io.leasefs.media.mp4.Mp4Movie;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -87,14 +88,14 @@ class Mp4IndexerTest {
     @CsvSource({"3000000000, 1000", "1000, 5000000000"})
     void continuesInSecondBoxAfterGapBeyondFieldSize(long gapBytes, long gapTime) throws IOException {
         byte[] file = createFile(1, new byte[8]);
-        List<Mp4Track> tracks =
-                findIndex(new Mp4Indexer(), file, file.length).orElseThrow().getTracks();
+        Mp4Movie movie =
+                findIndex(new Mp4Indexer(), file, file.length).orElseThrow().getMovie();
         var fragments = ImmutableList.of(
                 new Fragment(100, List.of(new Samples(1, 0, 0, 1000, true, 0))),
                 new Fragment(
                         gapBytes + 100, List.of(new Samples(1, gapBytes, gapTime, gapTime + 1000, true, gapTime))));
 
-        ByteBuffer sidx = new Mp4Index(tracks, 0, ByteString.EMPTY, fragments).encodeSegmentIndex();
+        ByteBuffer sidx = new Mp4Index(movie, 0, ByteString.EMPTY, fragments).encodeSegmentIndex();
 
         assertThat(sidx.getInt(36)).as("reference_count").isEqualTo(1);
         ByteBuffer secondBox = sidx.position(sidx.getInt(0)).slice();

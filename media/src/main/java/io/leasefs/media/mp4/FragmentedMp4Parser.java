@@ -3,8 +3,6 @@ package io.leasefs.media.mp4;
 import com.google.protobuf.ByteString;
 import io.leasefs.media.codec.FrameHeaders;
 import io.leasefs.media.codec.KeyFrameType;
-import io.leasefs.media.mp4.Mp4Fragment.Sample;
-import io.leasefs.media.mp4.Mp4Fragment.VideoRun;
 import io.leasefs.media.parser.ElementParser;
 import io.leasefs.media.parser.KeyFrame;
 import io.leasefs.media.parser.Match;
@@ -14,7 +12,6 @@ import io.leasefs.media.scan.EntryPoint;
 import io.leasefs.media.scan.Problem;
 import io.leasefs.media.scan.Replacement;
 import io.leasefs.media.scan.ScanPosition;
-import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
@@ -51,6 +48,13 @@ public final class FragmentedMp4Parser extends ElementParser {
 
     private Mp4Movie movie = Mp4Movie.UNKNOWN;
     private ByteString fileType = ByteString.EMPTY;
+
+    /** The {@code moov} box without the samples that it lists itself. */
+    private ByteString emptyMovie = ByteString.EMPTY;
+
+    /** The first video track, or 0. */
+    private long videoTrackId;
+
     private String boxType = "";
     private long boxOffset;
     private long streamStartOffset = -1;
@@ -110,7 +114,7 @@ public final class FragmentedMp4Parser extends ElementParser {
 
     @Override
     public ByteString createHeader() {
-        return fileType.concat(movie.emptyMovie());
+        return fileType.concat(emptyMovie);
     }
 
     @Override
@@ -128,7 +132,7 @@ public final class FragmentedMp4Parser extends ElementParser {
     @Override
     protected Match parseHeader(ByteBuffer bytes) {
         var box = new Mp4Box(bytes);
-        if (bytes.limit() < Mp4Box.HEADER_BYTES || bytes.limit() < box.getHeaderBytes()) {
+        if (!box.hasHeader()) {
             return Match.NEEDS_MORE_BYTES;
         }
         String type = box.getType();
@@ -201,17 +205,21 @@ public final class FragmentedMp4Parser extends ElementParser {
         unitOffset = getOffset();
         isFragmented = !box.findBoxes("mvex").isEmpty();
         try {
-            movie = isFragmented ? Mp4Movie.parseMovie(box, listener.needsKeyFrames()) : Mp4Movie.UNKNOWN;
-        } catch (IndexOutOfBoundsException error) {
-            movie = Mp4Movie.UNKNOWN;
+            movie = Mp4Movie.parseMovie(box);
+            emptyMovie = listener.needsKeyFrames() ? ByteString.copyFrom(box.bytes()) : ByteString.EMPTY;
+        } catch (MalformedMp4Exception error) {
+            // The next mdat or moof box reports that the header is unusable.
         }
+        List<Mp4Track> videoTracks =
+                movie.tracks().stream().filter(track -> track.codec().isVideo()).toList();
+        videoTrackId = videoTracks.isEmpty() ? 0 : videoTracks.get(0).id();
         listener.endHeader(getOffset());
-        listener.setVideoTracks(movie.videoTrackIds());
+        listener.setVideoTracks(videoTracks.stream().map(Mp4Track::id).toList());
     }
 
     /** Returns an empty header without a usable {@code moov} box. */
     private ByteString createFileHeader() {
-        return movie.emptyMovie().isEmpty() ? ByteString.EMPTY : createHeader();
+        return emptyMovie.isEmpty() ? ByteString.EMPTY : createHeader();
     }
 
     private void parseFragment(Mp4Box box) {
@@ -222,63 +230,58 @@ public final class FragmentedMp4Parser extends ElementParser {
         if (incompleteFragmentCount >= MAX_INTERLEAVED_FRAGMENT_COUNT) {
             dataEndOffset = 0;
         }
-        if (movie.emptyMovie().isEmpty()) {
+        if (emptyMovie.isEmpty()) {
             reportMissingHeader(
-                    boxOffset, "the MP4 fragments lack their moov box, so they cannot be played; restart the encoder");
+                    boxOffset,
+                    "the MP4 fragments lack a valid moov box, so they cannot be played; restart the encoder");
         }
-        Mp4Fragment fragment;
         try {
-            fragment = new Mp4Fragment(
-                    box, streamStartOffset < 0 ? -1 : boxOffset - streamStartOffset, movie, listener.needsKeyFrames());
-        } catch (BufferUnderflowException error) {
+            var fragment = new Mp4Fragment(box, streamStartOffset < 0 ? -1 : boxOffset - streamStartOffset, movie);
+            if (fragment.removeAbsoluteOffsets()) {
+                listener.addReplacement(
+                        new Replacement(boxOffset + box.getHeaderBytes(), ByteString.copyFrom(box.getBody())));
+            }
+            findKeyFrames(box, fragment, isFirstOfUnit);
+            fragment.getDataEndOffset().ifPresent(endOffset -> {
+                dataEndOffset = Math.max(dataEndOffset, boxOffset + endOffset);
+                if (endOffset <= 0) {
+                    endFragmentIfComplete();
+                }
+            });
+        } catch (MalformedMp4Exception error) {
             // The next mdat box ends a fragment whose samples are unknown.
             endVideoUnit();
-            return;
-        }
-        if (fragment.isRewritten()) {
-            listener.addReplacement(
-                    new Replacement(boxOffset + box.getHeaderBytes(), ByteString.copyFrom(box.getBody())));
-        }
-        findKeyFrames(box, fragment, isFirstOfUnit);
-        if (fragment.hasSamples()) {
-            dataEndOffset = Math.max(dataEndOffset, boxOffset + fragment.getDataEnd());
-            if (fragment.getDataEnd() <= 0) {
-                endFragmentIfComplete();
-            }
         }
     }
 
-    private void findKeyFrames(Mp4Box box, Mp4Fragment fragment, boolean isFirstOfUnit) {
-        long trackId = movie.getVideoTrackId();
-        for (VideoRun run : fragment.getVideoRuns()) {
-            listener.addVideoFrames(run.trackId(), run.trackId() == trackId, run.sampleCount());
-            if (run.trackId() != trackId && run.hasKeyFrame()) {
-                listener.addKeyFrame(new KeyFrame(run.trackId(), KeyFrameType.GRADUAL, boxOffset, null));
+    private void findKeyFrames(Mp4Box box, Mp4Fragment fragment, boolean isFirstOfUnit) throws MalformedMp4Exception {
+        for (TrackFragment track : fragment.getTracks()) {
+            long trackId = track.getTrack().id();
+            if (track.getTrack().codec().isVideo()) {
+                listener.addVideoFrames(trackId, trackId == videoTrackId, track.getSampleCount());
+                if (trackId != videoTrackId && track.findFirstKeyFrame() != null) {
+                    listener.addKeyFrame(new KeyFrame(trackId, KeyFrameType.GRADUAL, boxOffset, null));
+                }
             }
         }
-        List<Sample> samples = fragment.getVideoSamples();
-        if (!fragment.hasVideoSample()) {
-            if ((trackId == 0 || addUnitWithoutVideo()) && isFirstOfUnit) {
-                addKeyFrame(trackId, KeyFrameType.CLOSED, unitOffset, createFileHeader());
+        List<TrackFragment> videoTracks = fragment.findTracks(videoTrackId);
+        Sample keyFrame = videoTracks.isEmpty() ? null : videoTracks.get(0).findFirstKeyFrame();
+        if (videoTracks.isEmpty()) {
+            if ((videoTrackId == 0 || addUnitWithoutVideo()) && isFirstOfUnit) {
+                addKeyFrame(videoTrackId, KeyFrameType.CLOSED, unitOffset, createFileHeader());
             }
-        } else if (!samples.isEmpty() && fragment.startsWithKeyFrame() && (isFirstOfUnit || isBeforeFirstFrame())) {
-            setKeySample(box, samples.get(0), null);
-        } else {
-            if (keySample == null) {
-                endVideoUnit();
-            }
-            Mp4FragmentSplit split = isFirstOfUnit ? trySplitFragment(box, fragment) : null;
+        } else if (keyFrame != null
+                && videoTracks.get(0).startsWithKeyFrame()
+                && (isFirstOfUnit || isBeforeFirstFrame())) {
+            setKeySample(box, keyFrame, null);
+        } else if (keySample == null) {
+            endVideoUnit();
+            Mp4FragmentSplit split = keyFrame != null && isFirstOfUnit && listener.needsKeyFrames()
+                    ? Mp4FragmentSplit.splitFragment(box, fragment, videoTrackId)
+                    : null;
             if (split != null) {
                 setKeySample(box, split.keyFrame(), split);
             }
-        }
-    }
-
-    private static @Nullable Mp4FragmentSplit trySplitFragment(Mp4Box box, Mp4Fragment fragment) {
-        try {
-            return Mp4FragmentSplit.splitFragment(box, fragment);
-        } catch (BufferUnderflowException | IndexOutOfBoundsException error) {
-            return null;
         }
     }
 
@@ -294,10 +297,11 @@ public final class FragmentedMp4Parser extends ElementParser {
                     keySample.sampleOffset < boxOffset
                             ? KeyFrameType.GRADUAL
                             : FrameHeaders.classifyKeySample(
-                                    movie.videoCodec(), ByteBuffer.wrap(collectedPart.toByteArray())));
+                                    movie.getTrack(videoTrackId).codec(),
+                                    ByteBuffer.wrap(collectedPart.toByteArray())));
         } else if (!hasFragment && isBeforeFirstFrame()) {
             // The moov box lists these samples.
-            addKeyFrame(movie.getVideoTrackId(), KeyFrameType.CLOSED, unitOffset, createFileHeader());
+            addKeyFrame(videoTrackId, KeyFrameType.CLOSED, unitOffset, createFileHeader());
         }
         if (isMediaDataExpected || !hasFragment) {
             endFragmentIfComplete();
@@ -308,7 +312,7 @@ public final class FragmentedMp4Parser extends ElementParser {
         keySample = null;
         Mp4FragmentSplit split = sample.split;
         if (split == null) {
-            addKeyFrame(movie.getVideoTrackId(), type, unitOffset, createFileHeader());
+            addKeyFrame(videoTrackId, type, unitOffset, createFileHeader());
         } else if (getOffset() >= dataEndOffset && boxOffset == sample.fragmentEndOffset) {
             // The next file starts with the mdat box that has just ended.
             var position = new ScanPosition(
@@ -316,7 +320,7 @@ public final class FragmentedMp4Parser extends ElementParser {
             Replacement firstBody =
                     split.firstBody().isEmpty() ? null : new Replacement(sample.fragmentBodyOffset, split.firstBody());
             listener.addKeyFrame(new KeyFrame(
-                    movie.getVideoTrackId(), type, boxOffset, new EntryPoint(position, false, getOffset(), firstBody)));
+                    videoTrackId, type, boxOffset, new EntryPoint(position, false, getOffset(), firstBody)));
         }
     }
 

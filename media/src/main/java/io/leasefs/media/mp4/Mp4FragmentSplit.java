@@ -1,11 +1,10 @@
 package io.leasefs.media.mp4;
 
-import static io.leasefs.media.mp4.Mp4Fragment.VERSION_1;
+import static io.leasefs.media.mp4.Mp4Box.VERSION_1;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
-import io.leasefs.media.mp4.Mp4Fragment.Sample;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,69 +22,49 @@ record Mp4FragmentSplit(ByteString firstBody, ByteString secondBox, Sample keyFr
     private static final int RUN_PREFIX_BYTES = 3 * Integer.BYTES;
     private static final int SAMPLE_BYTES = 4 * Integer.BYTES;
 
-    /** Returns null unless the video of {@code fragment} is one unencrypted {@code traf} box with a key frame after its start. */
-    static @Nullable Mp4FragmentSplit splitFragment(Mp4Box box, Mp4Fragment fragment) {
-        List<Sample> samples = fragment.getVideoSamples();
+    /** Returns null unless the samples of {@code trackId} are one unencrypted {@code traf} box with a key frame after its start. */
+    static @Nullable Mp4FragmentSplit splitFragment(Mp4Box box, Mp4Fragment fragment, long trackId)
+            throws MalformedMp4Exception {
+        List<TrackFragment> tracks = fragment.findTracks(trackId);
+        if (tracks.size() != 1) {
+            return null;
+        }
+        TrackFragment track = tracks.get(0);
+        List<Sample> samples = track.listSamples();
         int keyFrameIndex = samples.size() - 1;
         while (keyFrameIndex > 0 && !samples.get(keyFrameIndex).isKeyFrame()) {
             keyFrameIndex--;
         }
-        Mp4Box track = fragment.getVideoTrack();
-        if (keyFrameIndex <= 0 || track == null || !isDivisible(box, track, samples)) {
+        if (keyFrameIndex <= 0
+                || samples.size() < track.getSampleCount()
+                || track.isEncrypted()
+                || samples.stream()
+                        .anyMatch(sample -> sample.offset() < box.bytes().limit())) {
             return null;
         }
         Sample keyFrame = samples.get(keyFrameIndex);
-        ByteString secondBox = createSecondBox(box, track, samples, keyFrameIndex);
+        ByteString secondBox = createSecondBox(box, track, samples.subList(keyFrameIndex, samples.size()));
         if (fragment.hasImplicitOffsets()) {
             return new Mp4FragmentSplit(ByteString.EMPTY, secondBox, keyFrame);
         }
-        limitSampleCount(track, keyFrameIndex);
+        track.removeSamplesFrom(keyFrame);
         return new Mp4FragmentSplit(ByteString.copyFrom(box.getBody()), secondBox, keyFrame);
     }
 
-    private static boolean isDivisible(Mp4Box box, Mp4Box track, List<Sample> samples) {
-        return track.findBoxes("trun").stream()
-                                .mapToLong(Mp4FragmentSplit::getSampleCount)
-                                .sum()
-                        == samples.size()
-                && track.findBoxes("saiz").isEmpty()
-                && track.findBoxes("senc").isEmpty()
-                && samples.stream()
-                        .allMatch(sample -> sample.offset() >= box.bytes().limit());
-    }
-
-    private static void limitSampleCount(Mp4Box track, int maxSampleCount) {
-        int remainingCount = maxSampleCount;
-        for (Mp4Box run : track.findBoxes("trun")) {
-            int sampleCount = (int) Math.min(remainingCount, getSampleCount(run));
-            run.getBody().putInt(Integer.BYTES, sampleCount);
-            remainingCount -= sampleCount;
-        }
-    }
-
-    private static long getSampleCount(Mp4Box run) {
-        return Integer.toUnsignedLong(run.getBody().getInt(Integer.BYTES));
-    }
-
-    private static ByteString createSecondBox(Mp4Box box, Mp4Box track, List<Sample> samples, int keyFrameIndex) {
+    private static ByteString createSecondBox(Mp4Box box, TrackFragment track, List<Sample> samples)
+            throws MalformedMp4Exception {
         ByteString sequence = ByteString.copyFrom(box.findBoxes("mfhd").stream()
                 .map(header -> ByteString.copyFrom(header.bytes().duplicate()))
                 .toList());
-        long skippedDuration = samples.subList(0, keyFrameIndex).stream()
-                .mapToLong(Sample::duration)
-                .sum();
-        ByteString trackPrefix = createTrackHeader(track).concat(createDecodeTime(track, skippedDuration));
-        List<Sample> listedSamples = samples.subList(keyFrameIndex, samples.size());
-        List<List<Sample>> runs = groupContiguousSamples(listedSamples);
+        ByteString trackPrefix = createTrackHeader(track.getBox().getBox("tfhd"))
+                .concat(track.hasStartTime() ? createDecodeTime(samples.get(0).time()) : ByteString.EMPTY);
+        List<List<Sample>> runs = groupContiguousSamples(samples);
         int boxBytes = 2 * Mp4Box.HEADER_BYTES
                 + sequence.size()
                 + trackPrefix.size()
                 + (Mp4Box.HEADER_BYTES + RUN_PREFIX_BYTES) * runs.size()
-                + SAMPLE_BYTES * listedSamples.size();
-        int version = track.findBoxes("trun").stream()
-                .mapToInt(run -> run.getBody().getInt(0) & VERSION_1)
-                .max()
-                .orElse(0);
+                + SAMPLE_BYTES * samples.size();
+        int version = samples.stream().anyMatch(sample -> sample.timeOffset() < 0) ? VERSION_1 : 0;
         ByteString runBoxes = ByteString.copyFrom(runs.stream()
                 .map(run -> createRun(run, version, boxBytes - box.bytes().limit()))
                 .toList());
@@ -107,7 +86,7 @@ record Mp4FragmentSplit(ByteString firstBody, ByteString secondBox, Sample keyFr
 
     private static ByteString createRun(List<Sample> samples, int version, int offsetShift) {
         ByteBuffer run = ByteBuffer.allocate(RUN_PREFIX_BYTES + SAMPLE_BYTES * samples.size());
-        run.putInt(version | Mp4Fragment.DATA_OFFSET_PRESENT | Mp4Fragment.SAMPLE_FIELDS)
+        run.putInt(version | TrackRun.DATA_OFFSET_PRESENT | TrackRun.SAMPLE_FIELDS)
                 .putInt(samples.size())
                 .putInt((int) (samples.get(0).offset() + offsetShift));
         for (Sample sample : samples) {
@@ -120,26 +99,22 @@ record Mp4FragmentSplit(ByteString firstBody, ByteString secondBox, Sample keyFr
     }
 
     /** Keeps the track id and the sample description. The fragment has already made the base offset relative. */
-    private static ByteString createTrackHeader(Mp4Box track) {
-        ByteBuffer body = track.findBoxes("tfhd").get(0).getBody();
-        int descriptionFlag = body.getInt(0) & Mp4Fragment.DESCRIPTION_INDEX_PRESENT;
+    private static ByteString createTrackHeader(Mp4Box trackHeader) {
+        ByteBuffer body = trackHeader.getBody();
+        int descriptionFlag = body.getInt(0) & TrackFragment.DESCRIPTION_INDEX_PRESENT;
         return createBox(
                 "tfhd",
-                ByteString.copyFrom(Ints.toByteArray(Mp4Fragment.BASE_IS_MOOF | descriptionFlag))
+                ByteString.copyFrom(Ints.toByteArray(TrackFragment.BASE_IS_MOOF | descriptionFlag))
                         .concat(ByteString.copyFrom(
                                 body.slice(Integer.BYTES, Integer.BYTES * (descriptionFlag == 0 ? 1 : 2)))));
     }
 
-    private static ByteString createDecodeTime(Mp4Box track, long skippedDuration) {
-        if (track.findBoxes("tfdt").isEmpty()) {
-            return ByteString.EMPTY;
-        }
-        long time = Mp4Fragment.readDecodeTime(track);
+    private static ByteString createDecodeTime(long time) {
         return createBox(
                 "tfdt",
                 ByteString.copyFrom(ByteBuffer.allocate(Integer.BYTES + Long.BYTES)
                         .putInt(VERSION_1)
-                        .putLong(time + skippedDuration)
+                        .putLong(time)
                         .array()));
     }
 

@@ -1,86 +1,71 @@
 package io.leasefs.media.mp4;
 
-import com.google.protobuf.ByteString;
 import io.leasefs.media.codec.Codec;
-import java.nio.ByteBuffer;
+import io.leasefs.media.mp4.Mp4Track.SampleDefaults;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 
 /**
  * What the fragments of an MP4 depend on in its {@code moov} box.
  *
- * @param videoCodec that of the first video track
- * @param emptyMovie the box without the samples that it lists itself, for the header of another file
+ * @param tracks the video tracks first
+ * @param hasSamples whether the box has listed samples itself
  */
-record Mp4Movie(
-        Map<Integer, SampleDefaults> defaultsByTrackId,
-        List<Long> videoTrackIds,
-        Codec videoCodec,
-        ByteString emptyMovie) {
-    record SampleDefaults(long duration, long size, int flags) {}
-
-    static final Mp4Movie UNKNOWN = new Mp4Movie(Map.of(), List.of(), Codec.OTHER_VIDEO, ByteString.EMPTY);
-
-    private static final int VIDEO_HANDLER = 0x76696465;
+public record Mp4Movie(List<Mp4Track> tracks, boolean hasSamples) {
+    static final Mp4Movie UNKNOWN = new Mp4Movie(List.of(), false);
 
     /** In each of these boxes, the entry count follows the version and the flags. */
     private static final List<String> SAMPLE_TABLES = List.of("stts", "ctts", "stsc", "stss", "stco", "co64");
 
-    /** @throws IndexOutOfBoundsException if a box is too short for its fields */
-    static Mp4Movie parseMovie(Mp4Box movie, boolean isHeaderNeeded) {
-        var defaultsByTrackId = new HashMap<Integer, SampleDefaults>();
-        for (Mp4Box trackExtends : movie.findBoxes("mvex", "trex")) {
-            ByteBuffer body = trackExtends.getBody();
-            defaultsByTrackId.put(
-                    body.getInt(4),
-                    new SampleDefaults(
-                            Integer.toUnsignedLong(body.getInt(12)),
-                            Integer.toUnsignedLong(body.getInt(16)),
-                            body.getInt(20)));
+    /** These have another field before it. */
+    private static final List<String> LONG_SAMPLE_TABLES = List.of("stsz", "stz2", "sbgp");
+
+    private static final int MAX_TRACK_COUNT = 256;
+
+    /** Also empties the sample tables in {@code box}, without changing any size, so that it can be the header of another file. */
+    public static Mp4Movie parseMovie(Mp4Box box) throws MalformedMp4Exception {
+        List<Mp4Box> trackBoxes = box.findBoxes("trak");
+        if (box.findBoxes("mvex").isEmpty()) {
+            throw new MalformedMp4Exception("the moov box announces no fragments");
         }
-        var videoTrackIds = new ArrayList<Long>();
-        Codec videoCodec = Codec.OTHER_VIDEO;
-        for (Mp4Box track : movie.findBoxes("trak")) {
-            boolean isVideo = track.findBoxes("mdia", "hdlr").stream()
-                    .anyMatch(handler -> handler.getBody().getInt(8) == VIDEO_HANDLER);
-            for (Mp4Box trackHeader : track.findBoxes("tkhd")) {
-                ByteBuffer body = trackHeader.getBody();
-                if (isVideo) {
-                    videoCodec = videoTrackIds.isEmpty() ? findVideoCodec(track) : videoCodec;
-                    videoTrackIds.add((long) body.getInt(body.get(0) == 0 ? 12 : 20));
-                }
+        if (trackBoxes.size() > MAX_TRACK_COUNT) {
+            throw new MalformedMp4Exception(
+                    "a moov box has %d tracks, at most %d are allowed".formatted(trackBoxes.size(), MAX_TRACK_COUNT));
+        }
+        var tracks = new ArrayList<Mp4Track>();
+        boolean hasSamples = false;
+        for (Mp4Box track : trackBoxes) {
+            tracks.add(Mp4Track.parseTrack(track, box));
+            for (Mp4Box tables : track.findBoxes("mdia", "minf", "stbl")) {
+                hasSamples |= clearCounts(tables, SAMPLE_TABLES, 4);
+                clearCounts(tables, LONG_SAMPLE_TABLES, 8);
             }
-            track.findBoxes("mdia", "minf", "stbl").forEach(Mp4Movie::removeSamples);
         }
-        return new Mp4Movie(
-                defaultsByTrackId,
-                videoTrackIds,
-                videoCodec,
-                isHeaderNeeded ? ByteString.copyFrom(movie.bytes().duplicate()) : ByteString.EMPTY);
+        if (tracks.stream().map(Mp4Track::id).distinct().count() < tracks.size()) {
+            throw new MalformedMp4Exception("two tracks have the same id");
+        }
+        tracks.sort(Comparator.comparing(track -> !track.codec().isVideo()));
+        return new Mp4Movie(List.copyOf(tracks), hasSamples);
     }
 
-    /** Returns the first video track, or 0. */
-    long getVideoTrackId() {
-        return videoTrackIds.isEmpty() ? 0 : videoTrackIds.get(0);
+    /** Returns a track without defaults if the movie lacks {@code trackId}. */
+    public Mp4Track getTrack(long trackId) {
+        return tracks.stream()
+                .filter(track -> track.id() == trackId)
+                .findFirst()
+                .orElseGet(() -> new Mp4Track(trackId, Codec.UNKNOWN, 0, 0, SampleDefaults.NONE));
     }
 
-    private static Codec findVideoCodec(Mp4Box track) {
-        for (Mp4Box descriptions : track.findBoxes("mdia", "minf", "stbl", "stsd")) {
-            // The first entry follows the version, the flags and the entry count.
-            return Codec.fromVideoTrackName(
-                    new Mp4Box(descriptions.getBody().slice(Long.BYTES, Mp4Box.HEADER_BYTES)).getType());
+    /** Returns whether a count was not 0. */
+    private static boolean clearCounts(Mp4Box tables, List<String> types, int countIndex) throws MalformedMp4Exception {
+        boolean hadEntries = false;
+        for (String type : types) {
+            for (Mp4Box table : tables.findBoxes(type)) {
+                hadEntries |= table.getField(countIndex) > 0;
+                table.setField(countIndex, 0);
+            }
         }
-        return Codec.OTHER_VIDEO;
-    }
-
-    private static void removeSamples(Mp4Box sampleTable) {
-        for (String type : SAMPLE_TABLES) {
-            sampleTable.findBoxes(type).forEach(box -> box.getBody().putInt(4, 0));
-        }
-        for (String type : List.of("stsz", "stz2", "sbgp")) {
-            sampleTable.findBoxes(type).forEach(box -> box.getBody().putInt(8, 0));
-        }
+        return hadEntries;
     }
 }
