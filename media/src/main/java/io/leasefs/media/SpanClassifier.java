@@ -1,5 +1,6 @@
 package io.leasefs.media;
 
+import io.leasefs.media.codec.KeyFrameType;
 import io.leasefs.media.parser.KeyFrame;
 import io.leasefs.media.parser.ParserListener;
 import io.leasefs.media.scan.EntryPoint;
@@ -219,7 +220,8 @@ final class SpanClassifier implements ParserListener {
                 state = State.IN_FILE;
                 fileOffset = entryPoint.offset();
                 isFormatReported = false;
-                consumer.accept(new EntryPoint(entryPoint.position(), true, entryPoint.offset(), null));
+                boolean lacksVideo = keyFrame.type() == KeyFrameType.SUBSTITUTE;
+                consumer.accept(new EntryPoint(entryPoint.position(), true, entryPoint.offset(), null, lacksVideo));
                 if (entryPoint.header().isEmpty()) {
                     addSpan(Kind.HEADER, headerEndOffset);
                 }

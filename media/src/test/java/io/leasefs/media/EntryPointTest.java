@@ -216,6 +216,23 @@ class EntryPointTest {
         assertEachFramePlays(clip, input, "-map 0:v");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                " -pes_payload_size 0" + MPEG_TS,
+                " -f mp4 -movflags empty_moov+default_base_moof -frag_duration 200000",
+                MATROSKA + " -cluster_time_limit 200"
+            })
+    void recordsAudioWhileListedVideoIsSilent(String format) throws Exception {
+        ScannedInput input = scanIntactClip(
+                Clips.encodeClip(7, " -vf select=gte(t\\,5) -vsync passthrough" + H264_AND_AAC + format));
+
+        assertThat(input.entryPoints.getFirst().lacksVideo()).isTrue();
+        assertThat(input.entryPoints.subList(1, input.entryPoints.size()))
+                .isNotEmpty()
+                .noneMatch(EntryPoint::lacksVideo);
+    }
+
     @Test
     void splitsSlowVideoBesideManyAudioPackets() throws Exception {
         byte[] clip = Clips.encodeClip(

@@ -4,6 +4,8 @@ package io.leasefs.media.codec;
 public enum KeyFrameType {
     /** Nothing: no later frame refers to an earlier one. */
     CLOSED(0),
+    /** Nothing: a unit of audio stands for the key frame of a video track that has no frames. */
+    SUBSTITUTE(0),
     /** The leading frames, which follow the key frame but are presented before it. All precede the next key frame. */
     OPEN(1),
     /**

@@ -310,7 +310,7 @@ public final class MatroskaParser extends ElementParser {
                 listener.addKeyFrame(new KeyFrame(trackNumber, type, blockOffset, null));
             }
             if (addUnitWithoutVideo()) {
-                addPrimaryKeyFrame(blockOffset, KeyFrameType.CLOSED);
+                addPrimaryKeyFrame(blockOffset, KeyFrameType.SUBSTITUTE);
             }
             return;
         }

@@ -268,7 +268,11 @@ public final class FragmentedMp4Parser extends ElementParser {
         Sample keyFrame = videoTracks.isEmpty() ? null : videoTracks.get(0).findFirstKeyFrame();
         if (videoTracks.isEmpty()) {
             if ((videoTrackId == 0 || addUnitWithoutVideo()) && isFirstOfUnit) {
-                addKeyFrame(videoTrackId, KeyFrameType.CLOSED, unitOffset, createFileHeader());
+                addKeyFrame(
+                        videoTrackId,
+                        videoTrackId == 0 ? KeyFrameType.CLOSED : KeyFrameType.SUBSTITUTE,
+                        unitOffset,
+                        createFileHeader());
             }
         } else if (keyFrame != null
                 && videoTracks.get(0).startsWithKeyFrame()

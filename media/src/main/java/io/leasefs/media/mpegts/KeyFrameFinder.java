@@ -177,7 +177,7 @@ final class KeyFrameFinder {
             addPrimaryKeyFrame(
                     track,
                     frame,
-                    headers.getKeyFrameType(),
+                    !frame.isVideo && tables.hasVideo() ? KeyFrameType.SUBSTITUTE : headers.getKeyFrameType(),
                     needsCopy ? createParameterSetPackets(track, frame.continuityCounter) : ByteString.EMPTY);
         } else if (isKeyFrame && frame.isVideo) {
             listener.addKeyFrame(new KeyFrame(pid, headers.getKeyFrameType(), frame.offset, null));

@@ -11,12 +11,23 @@ import org.jspecify.annotations.Nullable;
  * @param previousEndOffset the boundary at which the previous file ends. It exceeds {@code offset} if the key frame lies inside an MP4
  *     fragment, or if frames after it play only in the previous file.
  * @param previousEndReplacement removes the frames of the next file from the previous one, and is valid only with a split
+ * @param lacksVideo whether the file starts with audio instead of a key frame, because the video that the header lists is silent
  */
 public record EntryPoint(
         ScanPosition position,
         boolean isRequired,
         long previousEndOffset,
-        @Nullable Replacement previousEndReplacement) implements ScanEvent {
+        @Nullable Replacement previousEndReplacement,
+        boolean lacksVideo)
+        implements ScanEvent {
+    public EntryPoint(
+            ScanPosition position,
+            boolean isRequired,
+            long previousEndOffset,
+            @Nullable Replacement previousEndReplacement) {
+        this(position, isRequired, previousEndOffset, previousEndReplacement, false);
+    }
+
     public long offset() {
         return position.offset();
     }
