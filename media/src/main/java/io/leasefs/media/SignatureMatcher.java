@@ -67,7 +67,8 @@ final class SignatureMatcher {
             createPacketRule(PacketLayout.DVB, true));
 
     /** These apply outside a container. */
-    private static final List<Rule> PACKETS = List.of(
+    private static final List<Rule> RESUMPTIONS = List.of(
+            new Rule(Mp4Signatures::matchMovie, MP4, false, true),
             createPacketRule(PacketLayout.M2TS, true),
             createPacketRule(PacketLayout.PLAIN, false),
             createPacketRule(PacketLayout.DVB, false),
@@ -75,13 +76,13 @@ final class SignatureMatcher {
 
     private static final Rule FRAGMENT =
             new Rule((bytes, index) -> Mp4Signatures.matchBox(bytes, index, "moof"), MP4, false, false);
-    private static final Test MOVIE = (bytes, index) -> Mp4Signatures.matchBox(bytes, index, "moov");
     private static final Rule CLUSTER = new Rule(MatroskaSignatures::matchCluster, MATROSKA, false, false);
 
     /** These apply after invalid bytes in the same container, depending on whether its header is complete. */
-    private static final List<Rule> AFTER_MOVIE = List.of(FRAGMENT, new Rule(MOVIE, MP4, false, true));
+    private static final List<Rule> AFTER_MOVIE = List.of(FRAGMENT);
 
-    private static final List<Rule> BEFORE_MOVIE = List.of(FRAGMENT, new Rule(MOVIE, MP4, false, false));
+    private static final List<Rule> BEFORE_MOVIE =
+            List.of(FRAGMENT, new Rule(Mp4Signatures::matchMovie, MP4, false, false));
     private static final List<Rule> AFTER_TRACKS = List.of(CLUSTER);
     private static final List<Rule> BEFORE_TRACKS =
             List.of(CLUSTER, new Rule(MatroskaSignatures::matchHeaderPart, MATROSKA, false, false));
@@ -140,7 +141,7 @@ final class SignatureMatcher {
         if (signature == null) {
             signature = matchRules(getRules(lastParser, offset), bytes, index, hasInputEnded);
         }
-        return signature != null ? signature : matchRules(PACKETS, bytes, index, hasInputEnded);
+        return signature != null ? signature : matchRules(RESUMPTIONS, bytes, index, hasInputEnded);
     }
 
     /** Returns a parser for the header of a file, or null if that is empty or not of an allowed format. */

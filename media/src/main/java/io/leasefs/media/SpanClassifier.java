@@ -1,6 +1,5 @@
 package io.leasefs.media;
 
-import io.leasefs.media.codec.KeyFrameType;
 import io.leasefs.media.parser.KeyFrame;
 import io.leasefs.media.parser.ParserListener;
 import io.leasefs.media.scan.EntryPoint;
@@ -21,6 +20,9 @@ import java.util.function.Consumer;
 
 /** Turns the results of the parsers into {@link ScanEvent}s. Only {@link #addSpan} advances the offset, so each byte is classified once. */
 final class SpanClassifier implements ParserListener {
+    /** {@code frameCount} is that of the key frame's track when it was parsed. */
+    private record PendingKeyFrame(KeyFrame keyFrame, long frameCount) {}
+
     /** A longer line of text is classified in parts. */
     private static final int MAX_LINE_BYTES = 4 << 10;
 
@@ -29,7 +31,7 @@ final class SpanClassifier implements ParserListener {
     private final OverlapFinder overlapFinder = new OverlapFinder();
 
     /** These await a boundary after them, in the order of their offsets. */
-    private final List<KeyFrame> keyFrames = new ArrayList<>();
+    private final List<PendingKeyFrame> keyFrames = new ArrayList<>();
 
     private final List<Replacement> replacements = new ArrayList<>();
 
@@ -113,7 +115,7 @@ final class SpanClassifier implements ParserListener {
         if (isLoadingHeader || offset <= classifiedOffset) {
             return;
         }
-        while (!keyFrames.isEmpty() && keyFrames.get(0).offset() < offset) {
+        while (!keyFrames.isEmpty() && keyFrames.get(0).keyFrame.offset() < offset) {
             passKeyFrame(keyFrames.remove(0));
         }
         if (state != State.IN_FILE) {
@@ -173,21 +175,24 @@ final class SpanClassifier implements ParserListener {
     @Override
     public void addKeyFrame(KeyFrame keyFrame) {
         int index = keyFrames.size();
-        while (index > 0 && keyFrames.get(index - 1).offset() > keyFrame.offset()) {
+        while (index > 0 && keyFrames.get(index - 1).keyFrame.offset() > keyFrame.offset()) {
             index--;
         }
-        keyFrames.add(index, keyFrame);
+        keyFrames.add(index, new PendingKeyFrame(keyFrame, overlapFinder.getFrameCount(keyFrame.trackId())));
     }
 
     @Override
     public int withdrawEntryPoints(long firstOffset) {
         int count = 0;
         for (int index = keyFrames.size() - 1;
-                state == State.IN_FILE && index >= 0 && keyFrames.get(index).offset() >= firstOffset;
+                state == State.IN_FILE
+                        && index >= 0
+                        && keyFrames.get(index).keyFrame.offset() >= firstOffset;
                 index--) {
-            KeyFrame keyFrame = keyFrames.get(index);
+            KeyFrame keyFrame = keyFrames.get(index).keyFrame;
             if (keyFrame.entryPoint() != null && !keyFrame.entryPoint().isRequired()) {
-                keyFrames.set(index, new KeyFrame(keyFrame.trackId(), keyFrame.type(), keyFrame.offset(), null));
+                var withdrawn = new KeyFrame(keyFrame.trackId(), keyFrame.type(), keyFrame.offset(), null);
+                keyFrames.set(index, new PendingKeyFrame(withdrawn, keyFrames.get(index).frameCount));
                 count++;
             }
         }
@@ -196,7 +201,7 @@ final class SpanClassifier implements ParserListener {
 
     @Override
     public boolean isAwaitingKeyFrame() {
-        return state != State.IN_FILE && keyFrames.stream().allMatch(keyFrame -> keyFrame.entryPoint() == null);
+        return state != State.IN_FILE && keyFrames.stream().allMatch(pending -> pending.keyFrame.entryPoint() == null);
     }
 
     @Override
@@ -212,7 +217,8 @@ final class SpanClassifier implements ParserListener {
         consumer.accept(problem);
     }
 
-    private void passKeyFrame(KeyFrame keyFrame) {
+    private void passKeyFrame(PendingKeyFrame pending) {
+        KeyFrame keyFrame = pending.keyFrame;
         EntryPoint entryPoint = keyFrame.offset() < classifiedOffset ? null : keyFrame.entryPoint();
         if (state != State.IN_FILE) {
             if (entryPoint != null) {
@@ -220,17 +226,17 @@ final class SpanClassifier implements ParserListener {
                 state = State.IN_FILE;
                 fileOffset = entryPoint.offset();
                 isFormatReported = false;
-                boolean lacksVideo = keyFrame.type() == KeyFrameType.SUBSTITUTE;
+                boolean lacksVideo = keyFrame.type().isSubstitute();
                 consumer.accept(new EntryPoint(entryPoint.position(), true, entryPoint.offset(), null, lacksVideo));
                 if (entryPoint.header().isEmpty()) {
                     addSpan(Kind.HEADER, headerEndOffset);
                 }
             }
         } else if (entryPoint == null || entryPoint.offset() == fileOffset) {
-            overlapFinder.addKeyFrame(keyFrame, null);
+            overlapFinder.addKeyFrame(keyFrame, pending.frameCount, null);
         } else {
             addUnits(entryPoint.previousEndOffset());
-            overlapFinder.addKeyFrame(keyFrame, entryPoint);
+            overlapFinder.addKeyFrame(keyFrame, pending.frameCount, entryPoint);
             reportEntryPoint();
         }
     }

@@ -186,6 +186,26 @@ class DamagedInputTest {
     }
 
     @Test
+    void findsMovieWithoutFileType() throws Exception {
+        byte[] clip = Clips.encodeClip(2, H264_AND_AAC + ABSOLUTE_MP4);
+
+        ScannedInput input = ScannedInput.scanAll(STATUS_LINE, Arrays.copyOfRange(clip, 20, clip.length));
+
+        assertThat(players.decodeAllStrictly(input.splitAtEntryPoints())).isEqualTo(players.decodeStrictly(clip));
+    }
+
+    /** The last status line of GStreamer starts with the sync byte. */
+    @Test
+    void takesNoStatusLineForTransportPacket() throws Exception {
+        byte[] clip = Clips.encodeClip(1, H264_AND_AAC + MPEG_TS);
+
+        ScannedInput input =
+                ScannedInput.scanAll(clip, "Got EOS from element\n".repeat(10).getBytes(ISO_8859_1));
+
+        assertThat(input.getRuns().getLast()).isEqualTo(new Span(Kind.FOREIGN, clip.length, clip.length + 210));
+    }
+
+    @Test
     void frameWithoutSignOfItsEndIsPartial() throws Exception {
         byte[] clip = Clips.encodeClip(2, H264_AND_AAC + MPEG_TS);
         int frameOffset = Clips.findVideoFrames(clip).get(25);

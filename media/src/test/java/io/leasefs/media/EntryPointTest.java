@@ -87,6 +87,9 @@ class EntryPointTest {
             INTRA_REFRESH + FRAGMENTED_MP4,
             INTRA_REFRESH + UNALIGNED_MP4,
             INTRA_REFRESH + MATROSKA,
+            INTRA_REFRESH + ":keyint=15:bframes=3" + MPEG_TS,
+            INTRA_REFRESH + ":keyint=15:bframes=3" + FRAGMENTED_MP4,
+            INTRA_REFRESH + ":keyint=15:bframes=3" + MATROSKA,
             " -c:v mpeg2video -bf 2 -g 24" + MPEG_TS,
             " -c:v mpeg2video -bf 2 -g 24" + MATROSKA,
             " -c:v mpeg4 -bf 2 -g 24" + FRAGMENTED_MP4);
@@ -112,7 +115,7 @@ class EntryPointTest {
     @ParameterizedTest
     @FieldSource("DEPENDENT_STREAMS")
     void dependentFramesPlayInOneOfTwoOverlappingFiles(String options) throws Exception {
-        byte[] clip = Clips.encodeClip(5, " -an" + options);
+        byte[] clip = Clips.encodeClip(7, " -an" + options);
         ScannedInput input = scanIntactClip(clip);
 
         assertThat(input.entryPoints.subList(1, input.entryPoints.size()))
@@ -124,7 +127,7 @@ class EntryPointTest {
     /** With x264's {@code keyint=25}, the 16th refresh starts at a {@code frame_num} of 0, and ffmpeg decodes that period wrongly. */
     @Test
     void coversRefreshPeriodThatStartsAtFrameNumberZero() throws Exception {
-        byte[] clip = Clips.encodeClip(20, " -an -s 160x120" + INTRA_REFRESH + MPEG_TS);
+        byte[] clip = Clips.encodeClip(21, " -an -s 160x120" + INTRA_REFRESH + MPEG_TS);
         ScannedInput input = scanIntactClip(clip);
         List<String> expectedFrames = players.decodeStrictly(clip);
 
@@ -162,7 +165,7 @@ class EntryPointTest {
             })
     void gstreamerPlaysEachFrame(String options) throws Exception {
         assumeTrue(ClipPlayers.hasGstreamer(), "GStreamer with its bad and libav plugins is not installed");
-        byte[] clip = Clips.encodeClip(4, options);
+        byte[] clip = Clips.encodeClip(options.contains(INTRA_REFRESH) ? 7 : 4, options);
         List<String> expectedFrames = players.decodeWithGstreamer(clip);
         List<byte[]> files = scanIntactClip(clip).splitAtEntryPoints();
 

@@ -79,9 +79,12 @@ public final class FrameHeaders {
             return KeyFrameType.CLOSED;
         }
         return switch (codec) {
-            case H264 -> recoveryFrameCount == 0 ? KeyFrameType.OPEN : KeyFrameType.GRADUAL;
-            case HEVC -> isKeyFrame ? KeyFrameType.OPEN : KeyFrameType.GRADUAL;
-            case VVC -> KeyFrameType.GRADUAL;
+            case H264 ->
+                recoveryFrameCount == 0
+                        ? KeyFrameType.OPEN
+                        : KeyFrameType.createIntraRefresh(Math.max(0, recoveryFrameCount));
+            case HEVC -> isKeyFrame ? KeyFrameType.OPEN : KeyFrameType.UNKNOWN;
+            case VVC -> KeyFrameType.UNKNOWN;
             case MPEG2_VIDEO, MPEG4_VIDEO, VC1, AVS -> KeyFrameType.OPEN;
             case OTHER_VIDEO, MPEG_AUDIO, LATM_AUDIO, AC3, UNKNOWN -> KeyFrameType.CLOSED;
         };

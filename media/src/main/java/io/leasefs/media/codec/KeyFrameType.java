@@ -1,27 +1,26 @@
 package io.leasefs.media.codec;
 
-/** What a decoder omits if it starts at a key frame. */
-public enum KeyFrameType {
-    /** Nothing: no later frame refers to an earlier one. */
-    CLOSED(0),
-    /** Nothing: a unit of audio stands for the key frame of a video track that has no frames. */
-    SUBSTITUTE(0),
-    /** The leading frames, which follow the key frame but are presented before it. All precede the next key frame. */
-    OPEN(1),
-    /**
-     * The frames until an intra refresh has completed the picture. ffmpeg can decode the first refresh period wrongly, so this covers
-     * two. It also stands for a key frame of unknown type.
-     */
-    GRADUAL(2);
+/**
+ * What a decoder omits if it starts at a key frame. It decodes all frames from the first later key frame on that is at least {@code
+ * overlapKeyFrameCount} key frames and {@code overlapFrameCount} frames away.
+ */
+public record KeyFrameType(int overlapKeyFrameCount, int overlapFrameCount, boolean isSubstitute) {
+    /** No later frame refers to an earlier one. */
+    public static final KeyFrameType CLOSED = new KeyFrameType(0, 0, false);
 
-    private final int overlapKeyFrameCount;
+    /** A unit of audio stands for the key frame of a video track that has no frames. */
+    public static final KeyFrameType SUBSTITUTE = new KeyFrameType(0, 0, true);
 
-    KeyFrameType(int overlapKeyFrameCount) {
-        this.overlapKeyFrameCount = overlapKeyFrameCount;
-    }
+    /** The leading frames follow the key frame, but are presented before it. All precede the next key frame. */
+    public static final KeyFrameType OPEN = new KeyFrameType(1, 0, false);
 
-    /** Returns the number of key frames after this one from which on all frames decode. */
-    public int getOverlapKeyFrameCount() {
-        return overlapKeyFrameCount;
+    public static final KeyFrameType UNKNOWN = createIntraRefresh(0);
+
+    /** The recovery count of H.264 omits frames that are no references. This allows three B-frames in a row. */
+    private static final int MAX_FRAMES_PER_REFERENCE = 4;
+
+    /** ffmpeg can decode the first refresh period wrongly, so the overlap covers at least two. */
+    static KeyFrameType createIntraRefresh(int recoveryFrameCount) {
+        return new KeyFrameType(2, MAX_FRAMES_PER_REFERENCE * recoveryFrameCount, false);
     }
 }

@@ -260,7 +260,7 @@ public final class FragmentedMp4Parser extends ElementParser {
             if (track.getTrack().codec().isVideo()) {
                 listener.addVideoFrames(trackId, trackId == videoTrackId, track.getSampleCount());
                 if (trackId != videoTrackId && track.findFirstKeyFrame() != null) {
-                    listener.addKeyFrame(new KeyFrame(trackId, KeyFrameType.GRADUAL, boxOffset, null));
+                    listener.addKeyFrame(new KeyFrame(trackId, KeyFrameType.UNKNOWN, boxOffset, null));
                 }
             }
         }
@@ -299,7 +299,7 @@ public final class FragmentedMp4Parser extends ElementParser {
             addKeySample(
                     keySample,
                     keySample.sampleOffset < boxOffset
-                            ? KeyFrameType.GRADUAL
+                            ? KeyFrameType.UNKNOWN
                             : FrameHeaders.classifyKeySample(
                                     movie.getTrack(videoTrackId).codec(),
                                     ByteBuffer.wrap(collectedPart.toByteArray())));
@@ -333,7 +333,7 @@ public final class FragmentedMp4Parser extends ElementParser {
             return;
         }
         if (keySample != null) {
-            addKeySample(keySample, KeyFrameType.GRADUAL);
+            addKeySample(keySample, KeyFrameType.UNKNOWN);
         }
         isMediaDataExpected = false;
         unitOffset = getOffset();

@@ -41,6 +41,16 @@ public final class Mp4Signatures {
                         .toString()));
     }
 
+    /** Matches a {@code moov} box and its first child. */
+    public static Match matchMovie(ByteBuffer bytes, int index) {
+        Match match = matchBox(bytes, index, "moov");
+        int childIndex = index + Mp4Box.HEADER_BYTES;
+        if (match != Match.YES) {
+            return match;
+        }
+        return childIndex < bytes.limit() ? matchBox(bytes, childIndex, "mvhd") : Match.NEEDS_MORE_BYTES;
+    }
+
     /** Matches the header of a box of less than 16 MiB. */
     public static Match matchBox(ByteBuffer bytes, int index, String type) {
         if (bytes.get(index) != 0) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the program association table and the program map tables of MPEG-TS, and keeps their latest packets. */
 final class ProgramTables {
     /** @param isUnidentified whether the stream is private data without a descriptor that could name its codec */
-    record ListedStream(Codec codec, boolean isUnidentified) {}
+    record ListedStream(int streamType, Codec codec, boolean isUnidentified) {}
 
     private record Association(Map<Integer, Integer> mapPidsByProgram, ByteString packets) {}
 
@@ -174,7 +174,7 @@ final class ProgramTables {
                     codec = Codec.AC3;
                 }
             }
-            streams.put(section.getShort(index + 1) & PID_MASK, new ListedStream(codec, isUnidentified));
+            streams.put(section.getShort(index + 1) & PID_MASK, new ListedStream(streamType, codec, isUnidentified));
             index = endIndex;
         }
         return streams;

@@ -9,7 +9,7 @@ import io.leasefs.media.parser.ParserListener;
 import io.leasefs.media.scan.ContainerFormat;
 import java.nio.ByteBuffer;
 
-/** Splits MPEG-TS into packets for a {@link Multiplex}, until one lacks its sync byte. */
+/** Splits MPEG-TS into packets for a {@link Multiplex}, until one has an invalid header. */
 public final class TransportStreamParser implements ContainerParser {
     /** A signature is payload if this many packets follow it. */
     private static final int CONFIRMATION_PACKET_COUNT = 2;
@@ -49,6 +49,12 @@ public final class TransportStreamParser implements ContainerParser {
         while (bytes.remaining() > layout.prefixBytes) {
             var packet = new TransportPacket(bytes, bytes.position() + layout.prefixBytes);
             if (bytes.get(packet.startIndex()) != SYNC_BYTE) {
+                return false;
+            }
+            if (bytes.remaining() > layout.prefixBytes + TransportPacket.HEADER_BYTES
+                    && !packet.isWellFormed()
+                    && !packet.hasError()
+                    && packet.getPid() != TransportPacket.NULL_PID) {
                 return false;
             }
             if (bytes.remaining() < layout.totalBytes) {
