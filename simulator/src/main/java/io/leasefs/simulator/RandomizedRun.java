@@ -105,7 +105,7 @@ public final class RandomizedRun {
             LateFenceScenario.runScenario(scheduler, cluster.getOptions().storeType());
             statistics.countEvent("late fence scenarios");
         } else if (scheduler.drawChance(0.25)) {
-            cluster.getNodes().forEach(SimulatedNode::cutPower);
+            cluster.getServers().forEach(SimulatedNode::cutPower);
             runRestores();
         }
     }

@@ -2,6 +2,7 @@ package io.leasefs.simulator;
 
 import static io.leasefs.testkit.InvariantViolation.checkInvariant;
 
+import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import io.leasefs.client.simulation.SimulatedClient;
 import io.leasefs.client.simulation.SimulatedCluster;
@@ -107,6 +108,8 @@ final class RestoreRun {
         }
         var inspector = new ReplicaInspector(cluster, (_, _, _) -> {});
         waitUntilAbsent(client, () -> {
+            // The trash has the unpublished files of ended sessions.
+            tryRunCommand(client, AdminRequest.newBuilder().setResumeExpiry(Empty.getDefaultInstance()));
             tryRunCommand(client, createDeletion());
             return findPendingWork(client).or(inspector::findDeviation);
         });
@@ -162,7 +165,8 @@ final class RestoreRun {
         destroyedServers.forEach(server -> tryRunCommand(
                 client,
                 AdminRequest.newBuilder().setRemoveServerName(server.getHost().getName())));
-        for (FileInode file : cluster.listFiles()) {
+        for (FileInode file :
+                ImmutableList.copyOf(cluster.getCommittedState().getNamespace().iterateFiles())) {
             if (destroyedServers.isEmpty()
                     && file.isSalvaging()
                     && tryRunCommand(client, AdminRequest.newBuilder().setAcceptDataLossFileId(file.id()))) {
