@@ -14,3 +14,15 @@ the wrong process or run stale classes. The options below were compared by reaso
   bytes. Closing a `FileChannel` over stdin ends the read, and a read that got bytes still returns them.
 - **Not done: an AOT cache.** A transport experiment measured a first round trip of 0.8 s without one and 0.25 s with
   one. It needs a training run after each build, and a classpath of jars only.
+
+## A local cluster stays in plaintext by default
+
+On a shared machine, a user who binds the port of a stopped node receives tokens, so TLS by default was considered. The condition was that the README's first commands stay as short.
+On a cluster with `--tls`, its ffmpeg command works with `https`, but only because ffmpeg 5.1 verifies no certificate, so it would hand its token to that user all the same.
+With `-tls_verify 1` it fails without a CA file, and so does curl. The status page would open with a browser's warning. The default would thus protect the `leasefs` command alone,
+and lengthen every other first command. It stays plaintext on loopback, and the manual prescribes `--tls` for a shared machine.
+
+## Heap sizes in a container
+
+`-Xmx4g` let a gateway exceed a limit of 512 MiB. `MaxRAMPercentage=50` with `ErgoHeapSizeLimit` keeps the former sizes on a large machine, and needs no reading of cgroup files in the
+launcher. With the JVM told of 512 MiB, 96 downloads then peaked at 448 MiB of resident memory. No real cgroup was tried. Direct buffers may in theory take as much as the heap.

@@ -26,3 +26,8 @@ not cover the new field without breaking a rolling upgrade, so each server signs
 `NameServiceOutageTest` covers failing and hanging lookups. One manual run used six chunk servers with host names and TLS, and emptied
 the hosts file of all JVMs after their start. A new client then wrote 150 MB and read them back. Copies between chunk servers use only
 addresses that the target has seen before, so a repair from an unknown host waits for the name service.
+
+## Host names with an underscore
+
+gRPC parses a host name as a URI, in its DNS resolver and also for the authority of a resolved address, so `storage_1` stopped every metadata server. Refusing such names in the configuration
+would have been shorter, but Docker Compose makes them. Each control channel now has a resolver of its own that asks `HostResolver`, which also replaced the separate path for a known address.

@@ -14,6 +14,8 @@ the first release that need not serve followers of 0.2.0 during its upgrade; tho
 **Considered.** Expiring only the grants from before the last revocation would freeze those followers at the revocation of any token. Binding each grant to its token would spare them, but every chunk
 server would then need the set of valid tokens, up to date across restarts. That new protocol was not built.
 
-**Fix.** 0.4.0 supports no client before 0.3.0, so the undone change is back. A follower of 0.3.0 reopens an expired watch with its next chunk list, within a second; this release does so at once.
+**Fix.** 0.4.0 supports no client before 0.3.0, so the undone change is back. A follower of 0.3.0 reopens an expired watch with its next chunk list, and this release does so at once.
+On real processes, with 480 flushes in two minutes, the follower of 0.3.0 was late at two expiries, by up to 0.74 s, and this release's never by 0.3 s. An earlier run with TLS, on four
+overloaded cores, had a worst delay of 5.2 s, which may have been the follower's start.
 
 **Tests.** `GrantTest.refusesQueryWithExpiredGrant`, `AccessControlTest.revokedFollowerStopsSeeingFlushesAndOtherFollowerSeesEachAtOnce`.
