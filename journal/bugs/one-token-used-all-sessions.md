@@ -17,7 +17,7 @@ other cameras of that token therefore go on.
 **Open.** A token has no quota of connections, space or processor time, and clients that share a token cannot be told apart. Each
 session can still keep one response of up to 8 KiB. A connection gets its descriptor before it names a token, and a gateway's
 carries many tokens, so the share of the sessions does not carry over.
-`ConnectionLimitTest.admitsAnotherTokenAfterOneHasOpenedAllConnections` is expected to fail.
+A [reserve of connections](../security.md#connections-per-token) came later.
 
 **Tests.** `MetadataStateTest.admitsSessionsOfOtherTokensAfterOneHasReachedTheLimit` and
 `NamespaceBudgetTest.limitsTheResponsesThatTheSessionsOfOneTokenKeep`.

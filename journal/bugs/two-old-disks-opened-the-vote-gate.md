@@ -14,5 +14,4 @@ first. The same argument holds for three members with one down and one restarted
 they learn the log position only after the acknowledgement. It also holds for the directory of a group that has shrunk to one
 server: with the old `metadata.addresses`, it equals an old copy from before the group grew again.
 
-**Tests.** `RolledBackMemberTest.twoOldDisksOfFiveWaitForTheOnlyCurrentMember`. The waits are expected failures in that class
-and in `MembershipTest`.
+**Tests.** `RolledBackMemberTest.twoOldDisksOfFiveWaitForTheOnlyCurrentMember`. `restartedMajorityWaitsForTheStoppedMember` asserts the waits.

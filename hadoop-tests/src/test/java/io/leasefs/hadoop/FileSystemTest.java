@@ -7,6 +7,9 @@ import static org.apache.hadoop.fs.CreateFlag.OVERWRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.cluster.LocalNode;
 import io.leasefs.client.ClientConfig;
@@ -42,6 +45,7 @@ import org.apache.hadoop.fs.ParentNotDirectoryException;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.PathIsNotEmptyDirectoryException;
 import org.apache.hadoop.fs.StreamCapabilities;
+import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.io.IOUtils;
 import org.apache.hadoop.security.AccessControlException;
 import org.apache.hadoop.test.LambdaTestUtils;
@@ -51,6 +55,7 @@ import org.apache.hadoop.util.functional.RemoteIterators;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.slf4j.LoggerFactory;
 
 /** The behavior that the contract suites leave open or do not reach. */
 final class FileSystemTest {
@@ -84,6 +89,25 @@ final class FileSystemTest {
             assertThat(fileSystem.listStatus(directory)[0].getLen()).isEqualTo(11);
             assertThat(readText(file)).isEqualTo("firstsecond");
         }
+    }
+
+    @Test
+    void warnsOnceThatPermissionsHaveNoEffect() throws IOException {
+        var logger = (ch.qos.logback.classic.Logger) LoggerFactory.getLogger("io.leasefs.hadoop.LeaseFsBaseFileSystem");
+        var appender = new ListAppender<ILoggingEvent>();
+        appender.start();
+        logger.setLevel(Level.WARN);
+        logger.addAppender(appender);
+        try {
+            fileSystem.setPermission(directory, new FsPermission("700"));
+            fileSystem.setOwner(directory, "editor", null);
+        } finally {
+            logger.detachAppender(appender);
+            logger.setLevel(null);
+        }
+
+        assertThat(appender.list).hasSize(1);
+        assertThat(appender.list.get(0).getFormattedMessage()).contains("setPermission on /behavior has no effect");
     }
 
     @Test
