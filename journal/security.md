@@ -95,3 +95,9 @@ One token could take all client connections of a metadata server. A fixed share 
 may still fill three quarters of the descriptors, and a further sixteenth admits a token only while it holds fewer connections than are free, as for sessions.
 The transport does not know tokens, so the check is at the first authenticated request. A refused connection is closed after 100 ms: left to the 10 s of an unauthenticated one,
 a retrying client would fill the reserve with them, and an immediate close would cut off the other tokens of a gateway's connection.
+
+## The status of a server without a leader
+
+Any server answers `admin status` and `admin audit` from its own log, which can lack a revocation. The first fix refused created tokens while the server knew no leader.
+An independent, model-run test paused a server across a revocation: on resuming it still named a leader, or itself, and answered the request that had waited in its socket.
+Knowing a leader is a guess, so such a request now waits for a read barrier, which a follower gets from the leader. The root token cannot be revoked, and needs none.

@@ -11,6 +11,7 @@ import io.leasefs.metadata.image.ImageWriter;
 import io.leasefs.metadata.log.EditLog;
 import io.leasefs.metadata.log.LogStateMachine;
 import io.leasefs.metadata.log.LogStateMachine.FrozenImage;
+import io.leasefs.metadata.log.ReadBatcher;
 import io.leasefs.metadata.log.Responses;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.namespace.StateSnapshot;
@@ -112,6 +113,7 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
                 secrets,
                 auditor,
                 connectionLimit,
+                new ReadBatcher(loop, editLog),
                 loop::getWallClockMillis,
                 this::getState,
                 this::confirmState,
@@ -265,9 +267,7 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
         }
         Failure serviceRefusal = leader == null ? null : getStorage().findServiceRefusal();
         if (isStaleFollower() && !request.hasPing() && hasCreatedToken(request)) {
-            callback.accept(createStaleTokenRefusal("this follower is behind the chunk servers"));
-        } else if (isServedByAnyServer(request) && !knowsLeader() && hasCreatedToken(request)) {
-            callback.accept(createStaleTokenRefusal("this server knows no leader"));
+            callback.accept(AccessFilter.createStaleTokenRefusal("this follower is behind the chunk servers"));
         } else if (request.hasGetStatus() && serviceRefusal != null && hasCreatedToken(request)) {
             // Until a quorum confirms the loss, the report may only mean that this leader has been deposed.
             callback.accept(
@@ -330,23 +330,11 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
         }
     }
 
+    /** A read barrier does not reveal this if the leader's log is an old copy too. */
     private boolean isStaleFollower() {
-        return leader == null && getStorage().isLogBehind() && knowsLeader();
-    }
-
-    private boolean knowsLeader() {
-        return leader != null || !editLog.getLeaderAddress().isEmpty();
-    }
-
-    private static boolean isServedByAnyServer(MetadataRequest request) {
-        return request.hasGetStatus()
-                || request.getAdmin().hasReadAudit()
-                || request.getAdmin().hasForgetGatewayName();
-    }
-
-    private static MetadataResponse createStaleTokenRefusal(String reason) {
-        return Responses.wrapFailure(LeaseFsException.createFailure(
-                ErrorCode.NOT_LEADER, "%s, and may lack this token's revocation; use the root token", reason));
+        return leader == null
+                && getStorage().isLogBehind()
+                && !editLog.getLeaderAddress().isEmpty();
     }
 
     private boolean hasCreatedToken(MetadataRequest request) {

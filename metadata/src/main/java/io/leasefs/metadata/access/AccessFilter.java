@@ -1,6 +1,7 @@
 package io.leasefs.metadata.access;
 
 import io.leasefs.metadata.audit.Auditor;
+import io.leasefs.metadata.log.ReadBatcher;
 import io.leasefs.metadata.log.Responses;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.namespace.TokenTable.TokenEntry;
@@ -12,6 +13,7 @@ import io.leasefs.protocol.security.Permission;
 import io.leasefs.protocol.wire.AccessGrant.Scope;
 import io.leasefs.protocol.wire.ChunkServerStatus;
 import io.leasefs.protocol.wire.ClusterStatus;
+import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.FileLease;
 import io.leasefs.protocol.wire.LogPosition;
@@ -35,6 +37,7 @@ public final class AccessFilter {
     private final GrantSigner grantSigner;
     private final Delegations delegations;
     private final Auditor auditor;
+    private final ReadBatcher readBatcher;
     private final TokenConnectionLimit connectionLimit;
 
     /** {@code stateConfirmer} calls back with a success once the state is known to hold every committed edit. */
@@ -42,6 +45,7 @@ public final class AccessFilter {
             ClusterSecrets secrets,
             Auditor auditor,
             TokenConnectionLimit connectionLimit,
+            ReadBatcher readBatcher,
             LongSupplier wallClock,
             Supplier<MetadataState> stateSupplier,
             Consumer<Consumer<MetadataResponse>> stateConfirmer,
@@ -52,6 +56,7 @@ public final class AccessFilter {
         this.authorizer = new Authorizer(secrets.rootTokenHash());
         this.grantSigner = secrets.grantSigner();
         this.auditor = auditor;
+        this.readBatcher = readBatcher;
         this.connectionLimit = connectionLimit;
         this.delegations = new Delegations(secrets, wallClock);
     }
@@ -78,6 +83,38 @@ public final class AccessFilter {
                     callback.accept(confirmation.hasFailure() ? confirmation : redeemSignature(connection, request)));
             return;
         }
+        if (isServedByAnyServer(request) && hasRevocableToken(request)) {
+            // A follower or a deposed leader would otherwise accept a token whose revocation it has not applied.
+            readBatcher.awaitReadBarrier(isConfirmed -> {
+                if (isConfirmed) {
+                    authorizeAndForward(connection, request, callback);
+                } else {
+                    callback.accept(createStaleTokenRefusal("this server reaches no leader"));
+                }
+            });
+            return;
+        }
+        authorizeAndForward(connection, request, callback);
+    }
+
+    public static MetadataResponse createStaleTokenRefusal(String reason) {
+        return Responses.wrapFailure(LeaseFsException.createFailure(
+                ErrorCode.NOT_LEADER, "%s, and may lack this token's revocation; use the root token", reason));
+    }
+
+    private static boolean isServedByAnyServer(MetadataRequest request) {
+        return request.hasGetStatus()
+                || request.getAdmin().hasReadAudit()
+                || request.getAdmin().hasForgetGatewayName();
+    }
+
+    private boolean hasRevocableToken(MetadataRequest request) {
+        TokenEntry token = authorizer.findToken(stateSupplier.get(), request.getToken());
+        return token != null && !token.equals(Authorizer.ROOT_TOKEN);
+    }
+
+    private void authorizeAndForward(
+            Connection<?> connection, MetadataRequest request, Consumer<MetadataResponse> callback) {
         Failure refusal = tryForwardRequest(connection, request, callback);
         if (refusal == null) {
             return;

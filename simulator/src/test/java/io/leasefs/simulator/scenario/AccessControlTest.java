@@ -474,10 +474,34 @@ final class AccessControlTest extends ScenarioFixture {
         assertThat(cluster.waitForResult(connection.sendRequest(revokedToken, parseRequest(request)))
                         .getFailure()
                         .getMessage())
-                .contains("knows no leader", "use the root token");
+                .contains("reaches no leader", "use the root token");
         assertThat(cluster.waitForResult(connection.sendRequest(parseRequest(request)))
                         .hasFailure())
                 .isFalse();
+    }
+
+    /** The request waits in the socket, so it arrives while the server still has its old leader address. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resumedServerRefusesTokenThatWasRevokedDuringItsPause(boolean isLeaderPaused) throws IOException {
+        Token revokedToken = createToken("revoked", "/", Permission.ADMIN);
+        runForSeconds(1);
+        SimulatedMetadataServer server = isLeaderPaused ? cluster.waitForLeader() : getFollower();
+        var connection = new DirectConnection(cluster, server);
+        cluster.waitForResult(connection.sendRequest(parseRequest("get_status {}")));
+        cluster.getChunkServers().forEach(SimulatedNode::crashProcess);
+        server.getHost().pauseProcess();
+        cluster.waitForResult(client.getAsyncClient().revokeToken("revoked"));
+        cluster.getMetadataServers().stream()
+                .filter(other -> !other.equals(server))
+                .forEach(SimulatedNode::crashProcess);
+
+        CompletableFuture<MetadataResponse> response =
+                connection.sendRequest(revokedToken, parseRequest("get_status {}"));
+        runForSeconds(1);
+        server.getHost().resumeProcess();
+
+        assertThat(cluster.waitForResult(response).getFailure().getMessage()).contains("use the root token");
     }
 
     @Test

@@ -167,6 +167,12 @@ public final class SimulatedLogGroup {
     }
 
     /** Returns whether a quorum would confirm now that {@code member} leads. */
+    /** Returns whether {@code member} is a follower whose read barrier the leader can confirm. */
+    boolean followsConfirmedLeader(SimulatedLogMember member) {
+        SimulatedLogMember current = findLeader();
+        return current != null && !current.equals(member) && hasQuorum(current) && isInContact(current, member);
+    }
+
     boolean isConfirmedLeader(SimulatedLogMember member) {
         return member.equals(findLeader()) && hasQuorum(member);
     }

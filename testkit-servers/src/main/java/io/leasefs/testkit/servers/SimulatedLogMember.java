@@ -439,6 +439,7 @@ public final class SimulatedLogMember {
             private final Consumer<Boolean> callback;
             private final long readIndex = group.getCommitIndex();
             private final long deadlineNanos = scheduler.getNanoTime() + BARRIER_TIMEOUT_NANOS;
+            private final boolean isFollowerRead = leaderTerm == 0;
             private boolean isConfirmed;
 
             Barrier(Consumer<Boolean> callback) {
@@ -447,7 +448,9 @@ public final class SimulatedLogMember {
 
             void scheduleAttempt(long delayNanos) {
                 process.scheduleTask(delayNanos, () -> {
-                    isConfirmed = isConfirmed || group.isConfirmedLeader(SimulatedLogMember.this);
+                    isConfirmed = isConfirmed
+                            || group.isConfirmedLeader(SimulatedLogMember.this)
+                            || (isFollowerRead && group.followsConfirmedLeader(SimulatedLogMember.this));
                     if (isConfirmed && appliedIndex >= readIndex) {
                         loop.execute(() -> callback.accept(true));
                     } else if (scheduler.getNanoTime() >= deadlineNanos || (!isConfirmed && leaderTerm == 0)) {
