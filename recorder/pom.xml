@@ -17,7 +17,14 @@
     </dependency>
     <dependency>
       <groupId>io.leasefs</groupId>
-      <artifactId>leasefs-testkit</artifactId>
+      <artifactId>leasefs-client</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.leasefs</groupId>
+      <artifactId>leasefs-testkit-servers</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

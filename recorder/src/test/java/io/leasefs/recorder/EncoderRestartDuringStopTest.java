@@ -15,6 +15,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** One read has a key frame, the end of its stream, and the header and first fragment of the next encoder's stream. */
 class EncoderRestartDuringStopTest extends SimulatedRecorder {
+    private static final String SMALL_STREAM = H264_AND_AAC + " -s 160x120 -b:a 32k";
+
     @Test
     void startsFileAtEncoderRestartDuringStop() throws Exception {
         checkEncoderRestart(true);
@@ -28,30 +30,26 @@ class EncoderRestartDuringStopTest extends SimulatedRecorder {
     @ParameterizedTest
     @ValueSource(ints = {0, 100})
     void drainsEachStreamOfRemainderToItsOwnFile(int missingByteCount) throws Exception {
-        byte[] clip = Clips.encodeClip(3, H264_AND_AAC + FRAGMENTED_MP4);
+        byte[] clip = Clips.encodeClip(3, SMALL_STREAM + FRAGMENTED_MP4);
         ByteString firstStream = ByteString.copyFrom(clip, 0, Clips.findFragment(clip, 2) - missingByteCount);
         ByteString secondStream = ByteString.copyFrom(clip, 0, Clips.findFragment(clip, 1));
-        splitter.addBytes(secondStream.asReadOnlyByteBuffer());
-        splitter.requestStop();
-        splitter.addBytes(
-                firstStream.substring(secondStream.size()).concat(secondStream).asReadOnlyByteBuffer());
-        finishRecording();
+        addBytes(secondStream);
+        host.requestStop();
+        addBytes(firstStream.substring(secondStream.size()).concat(secondStream));
+        assertThat(host.waitForExit()).isEmpty();
 
-        for (int drainIndex = 0; drainIndex < 2; drainIndex++) {
-            restartRecorder();
-            splitter.suspendInput();
-            uploadSpool();
-        }
+        host.runDrain();
+        host.runDrain();
 
         List<String> expectedFrames = new ArrayList<>(decodeFrames(missingByteCount == 0 ? firstStream : secondStream));
         expectedFrames.addAll(decodeFrames(secondStream));
-        assertThat(filesById).hasSize(missingByteCount == 0 ? 3 : 2);
+        assertThat(readRecordings()).hasSize(missingByteCount == 0 ? 3 : 2);
         assertThat(decodeAllFiles()).isEqualTo(expectedFrames);
     }
 
     @Test
     void splitsRemainderAfterHeaderText() throws Exception {
-        byte[] clip = Clips.encodeClip(3, H264_AND_AAC + FRAGMENTED_MP4);
+        byte[] clip = Clips.encodeClip(3, SMALL_STREAM + FRAGMENTED_MP4);
         ByteString stream = ByteString.copyFrom(clip);
         int headerBytes = Clips.findFragment(clip, 0);
         int stopOffset = Clips.findFragment(clip, 1);
@@ -63,15 +61,13 @@ class EncoderRestartDuringStopTest extends SimulatedRecorder {
                         .concat(stream.substring(headerBytes, stopOffset)),
                 stream.substring(stopOffset));
 
-        ByteString lastFile = filesById.get(lastFileId);
-        assertThat(lastFile.size()).as("size of the last file").isEqualTo(clip.length);
-        assertThat(decodeFrames(lastFile)).isEqualTo(decodeFrames(stream));
+        assertThat(decodeAllFiles()).hasSize(100).endsWith(decodeFrames(stream).toArray(String[]::new));
     }
 
     @Test
     void splitsRemainderAtProgramChange() throws Exception {
-        byte[] firstClip = Clips.encodeClip(2, H264_AND_AAC + Clips.MPEG_TS);
-        byte[] secondClip = Clips.encodeClip(2, H264_AND_AAC + " -mpegts_start_pid 300" + Clips.MPEG_TS);
+        byte[] firstClip = Clips.encodeClip(2, SMALL_STREAM + Clips.MPEG_TS);
+        byte[] secondClip = Clips.encodeClip(2, SMALL_STREAM + " -mpegts_start_pid 300" + Clips.MPEG_TS);
         ByteString firstStream = ByteString.copyFrom(firstClip);
         ByteString secondStream = ByteString.copyFrom(secondClip);
         int stopOffset = Clips.findVideoFrames(firstClip).get(24);
@@ -82,7 +78,7 @@ class EncoderRestartDuringStopTest extends SimulatedRecorder {
                 firstStream.substring(stopOffset).concat(secondStream.substring(0, resumeOffset)),
                 secondStream.substring(resumeOffset));
 
-        assertThat(filesById).hasSize(3);
+        assertThat(readRecordings()).hasSize(3);
         List<String> expectedFrames = new ArrayList<>(decodeFrames(firstStream));
         expectedFrames.addAll(decodeFrames(secondStream));
         assertThat(decodeAllFiles()).isEqualTo(expectedFrames);
@@ -90,38 +86,35 @@ class EncoderRestartDuringStopTest extends SimulatedRecorder {
 
     private void recordWithStop(ByteString bytesBeforeStop, ByteString lastRead, ByteString bytesAfterRestart)
             throws Exception {
-        splitter.addBytes(bytesBeforeStop.asReadOnlyByteBuffer());
-        splitter.requestStop();
-        splitter.addBytes(lastRead.asReadOnlyByteBuffer());
-        assertThat(splitter.isStopped()).as("isStopped").isTrue();
-        finishRecording();
+        addBytes(bytesBeforeStop);
+        host.requestStop();
+        addBytes(lastRead);
+        assertThat(host.waitForExit()).isEmpty();
         restartRecorder();
-        splitter.addBytes(bytesAfterRestart.asReadOnlyByteBuffer());
+        addBytes(bytesAfterRestart);
         finishRecording();
     }
 
     private void checkEncoderRestart(boolean isStopRequested) throws Exception {
-        byte[] firstClip = Clips.encodeClip(3, H264_AND_AAC + FRAGMENTED_MP4);
-        byte[] secondClip = Clips.encodeClip(2, H264_AND_AAC + FRAGMENTED_MP4);
+        byte[] firstClip = Clips.encodeClip(3, SMALL_STREAM + FRAGMENTED_MP4);
+        byte[] secondClip = Clips.encodeClip(2, SMALL_STREAM + FRAGMENTED_MP4);
         int stopOffset = Clips.findFragment(firstClip, 2);
         int resumeOffset = Clips.findFragment(secondClip, 1);
-        splitter.addBytes(ByteBuffer.wrap(firstClip, 0, stopOffset));
+        addBytes(ByteBuffer.wrap(firstClip, 0, stopOffset));
         if (isStopRequested) {
-            splitter.requestStop();
+            host.requestStop();
         }
-        splitter.addBytes(ByteString.copyFrom(firstClip)
+        addBytes(ByteString.copyFrom(firstClip)
                 .substring(stopOffset)
-                .concat(ByteString.copyFrom(secondClip, 0, resumeOffset))
-                .asReadOnlyByteBuffer());
+                .concat(ByteString.copyFrom(secondClip, 0, resumeOffset)));
         if (isStopRequested) {
-            finishRecording();
-            restartRecorder();
+            restartAfterExit();
         }
-        splitter.addBytes(ByteBuffer.wrap(secondClip, resumeOffset, secondClip.length - resumeOffset));
+        addBytes(ByteBuffer.wrap(secondClip, resumeOffset, secondClip.length - resumeOffset));
         finishRecording();
 
-        ByteString lastFile = filesById.get(lastFileId);
+        ByteString lastFile = readRecordings().getLast();
         assertThat(lastFile.size()).as("size of the last file").isEqualTo(secondClip.length);
-        assertThat(decodeFrames(lastFile)).isEqualTo(decodeFrames(ByteString.copyFrom(secondClip)));
+        assertThat(decodeFrames(lastFile)).isEqualTo(decodeFrames(secondClip));
     }
 }

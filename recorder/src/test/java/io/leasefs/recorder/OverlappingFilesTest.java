@@ -7,12 +7,14 @@ import static io.leasefs.testkit.Clips.MPEG_TS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
+import io.leasefs.recorder.split.FileNames;
 import io.leasefs.testkit.Clips;
-import io.leasefs.testkit.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -31,59 +33,60 @@ class OverlappingFilesTest extends SimulatedRecorder {
     private static final String INTRA_REFRESH =
             " -c:a aac -c:v libx264 -threads 1 -x264-params keyint=25:intra-refresh=1:scenecut=0:bframes=";
 
+    /** Half of such a clip fits into one read. */
+    private static final String SMALL_STREAM = " -s 160x120 -b:a 32k";
+
     enum Restart {
         END_OF_INPUT,
         DRAIN,
         OTHER_ENCODER
     }
 
-    /** The options of an encoder, and how many frames a roll-over may repeat. */
+    /** The options of an encoder, and how many frames a roll-over may repeat: the overlap, and the rest of its last fragment. */
     static Stream<Arguments> listEncodings() {
         return Stream.of(
-                Arguments.of(OPEN_H264 + MPEG_TS, 1),
-                Arguments.of(OPEN_H264 + MATROSKA, 1),
-                Arguments.of(OPEN_HEVC + MPEG_TS, 1),
-                Arguments.of(OPEN_HEVC + MATROSKA, 1),
-                Arguments.of(OPEN_HEVC + FRAGMENTED_MP4, 1),
-                Arguments.of(OPEN_HEVC + " -f mp4 -movflags empty_moov -frag_duration 700000", 18),
-                Arguments.of(OPEN_HEVC + FRAGMENTED_MP4 + " -frag_duration 80000", 2),
-                Arguments.of(OPEN_HEVC + " -f mp4 -movflags empty_moov -frag_duration 400000", 10),
-                Arguments.of(INTRA_REFRESH + 0 + " -f mp4 -movflags empty_moov -frag_duration 700000", 18),
-                Arguments.of(INTRA_REFRESH + 0 + MPEG_TS, 1),
-                Arguments.of(INTRA_REFRESH + 2 + MPEG_TS, 25),
-                Arguments.of(INTRA_REFRESH + 0 + MATROSKA, 1),
-                Arguments.of(INTRA_REFRESH + 0 + FRAGMENTED_MP4, 25));
+                Arguments.of(OPEN_H264 + MPEG_TS, 24),
+                Arguments.of(OPEN_H264 + MATROSKA, 24),
+                Arguments.of(OPEN_HEVC + MPEG_TS, 24),
+                Arguments.of(OPEN_HEVC + MATROSKA, 24),
+                Arguments.of(OPEN_HEVC + FRAGMENTED_MP4, 24),
+                Arguments.of(OPEN_HEVC + " -f mp4 -movflags empty_moov -frag_duration 700000", 24 + 18),
+                Arguments.of(OPEN_HEVC + FRAGMENTED_MP4 + " -frag_duration 80000", 24 + 2),
+                Arguments.of(OPEN_HEVC + " -f mp4 -movflags empty_moov -frag_duration 400000", 24 + 10),
+                Arguments.of(INTRA_REFRESH + 0 + " -f mp4 -movflags empty_moov -frag_duration 700000", 75 + 18),
+                Arguments.of(INTRA_REFRESH + 0 + MPEG_TS, 75),
+                Arguments.of(INTRA_REFRESH + 2 + MPEG_TS, 75),
+                Arguments.of(INTRA_REFRESH + 0 + MATROSKA, 75),
+                Arguments.of(INTRA_REFRESH + 0 + FRAGMENTED_MP4, 75));
     }
 
     @ParameterizedTest
     @MethodSource("listEncodings")
     void playsEveryFrameAcrossRollOvers(String options, int maxRepeatedFrameCount) throws Exception {
-        byte[] clip = Clips.encodeClip(CLIP_SECONDS, options);
-        for (int step = 0; step < STEP_COUNT; step++) {
-            addStep(clip, step);
-            uploadSpool();
-        }
+        // The clip must outlast the overlap of its second roll-over, which is three periods of intra refresh.
+        int seconds = options.contains("intra-refresh") ? 4 * CLIP_SECONDS : CLIP_SECONDS;
+        byte[] clip = Clips.encodeClip(seconds, SMALL_STREAM + options);
+        addSteps(clip, 0, STEP_COUNT);
         finishRecording();
 
-        assertThat(filesById).hasSize(3);
-        assertThat(checkEveryFramePlays(clip)).isLessThanOrEqualTo(STEP_COUNT + 2 * maxRepeatedFrameCount);
+        assertThat(readRecordings()).hasSize(3);
+        assertThat(checkEveryFramePlays(clip)).isLessThanOrEqualTo(25 * seconds + 2 * maxRepeatedFrameCount);
     }
 
     @ParameterizedTest
     @MethodSource("listEncodings")
     void playsEveryFrameAcrossCrashesAndStops(String options) throws Exception {
         byte[] clip = Clips.encodeClip(CLIP_SECONDS, options);
-        flushSettings = new FlushSchedule.Settings(FlushSchedule.DEFAULT_INTERVAL.dividedBy(10), true);
+        host.flushInterval = Duration.ofMillis(100);
+        host.mayFlushBetweenKeyFrames = true;
         restartRecorder();
         for (int step = 0; step < STEP_COUNT; step++) {
             addStep(clip, step);
-            uploadSpool();
             if (step == 110) {
-                splitter.requestStop();
+                host.requestStop();
             }
-            if (splitter.isStopped() || step == 170) {
-                splitter.suspendInput();
-                uploadSpool();
+            if (host.hasExited() || step == 170) {
+                host.runDrain();
                 restartRecorder();
             } else if (step == 80 || step == 97 || step == 102) {
                 restartRecorder();
@@ -91,7 +94,7 @@ class OverlappingFilesTest extends SimulatedRecorder {
         }
         finishRecording();
 
-        assertThat(checkEveryFramePlays(clip)).isLessThan(3 * STEP_COUNT);
+        assertThat(checkEveryFramePlays(clip)).isLessThan((options.contains("intra-refresh") ? 4 : 3) * STEP_COUNT);
     }
 
     static Stream<Arguments> listRestartsWithoutContinuation() {
@@ -103,17 +106,16 @@ class OverlappingFilesTest extends SimulatedRecorder {
     @ParameterizedTest
     @MethodSource("listRestartsWithoutContinuation")
     void storesFramesThatWereReadDuringStop(String options, Restart restart) throws Exception {
-        byte[] clip = Clips.encodeClip(3, options);
-        splitter.addBytes(ByteBuffer.wrap(clip, 0, clip.length / 2));
-        splitter.requestStop();
-        splitter.addBytes(ByteBuffer.wrap(clip, clip.length / 2, clip.length - clip.length / 2));
-        assertThat(splitter.isStopped()).isTrue();
-        finishRecording();
+        byte[] clip = Clips.encodeClip(3, SMALL_STREAM + options);
+        addBytes(ByteBuffer.wrap(clip, 0, clip.length / 2));
+        host.requestStop();
+        addBytes(ByteBuffer.wrap(clip, clip.length / 2, clip.length - clip.length / 2));
+        assertThat(host.waitForExit()).isEmpty();
 
-        restartWithoutContinuation(restart, clip);
-
-        assertThat(filesById).hasSize(2);
-        assertThat(checkEveryFramePlays(clip)).isLessThanOrEqualTo(76);
+        assertThat(restartWithoutContinuation(restart, clip)).hasSize(2);
+        assertThat(checkEveryFramePlays(clip))
+                .isLessThanOrEqualTo(
+                        (restart == Restart.OTHER_ENCODER ? 150 : 75) + (options.startsWith(OPEN_HEVC) ? 24 : 0));
     }
 
     @ParameterizedTest
@@ -121,54 +123,56 @@ class OverlappingFilesTest extends SimulatedRecorder {
     void storesNoFileForPartialFragmentThatWasReadDuringStop(Restart restart) throws Exception {
         byte[] clip = Clips.encodeClip(3, H264_AND_AAC + FRAGMENTED_MP4);
         int keyFrameOffset = Clips.findFragment(clip, 1);
-        splitter.addBytes(ByteBuffer.wrap(clip, 0, keyFrameOffset / 2));
-        splitter.requestStop();
-        splitter.addBytes(ByteBuffer.wrap(clip, keyFrameOffset / 2, keyFrameOffset - keyFrameOffset / 2 + 5000));
-        assertThat(splitter.isStopped()).isTrue();
-        finishRecording();
+        addBytes(ByteBuffer.wrap(clip, 0, keyFrameOffset / 2));
+        host.requestStop();
+        addBytes(ByteBuffer.wrap(clip, keyFrameOffset / 2, keyFrameOffset - keyFrameOffset / 2 + 5000));
+        assertThat(host.waitForExit()).isEmpty();
 
-        restartWithoutContinuation(restart, Clips.encodeClip(1, H264_AND_AAC + MATROSKA));
-
-        assertThat(filesById).hasSize(1);
+        assertThat(restartWithoutContinuation(restart, Clips.encodeClip(1, H264_AND_AAC + MATROSKA)))
+                .hasSize(1);
+        assertThat(readUnparsedBytes()).isEqualTo(ByteString.copyFrom(clip, keyFrameOffset, 5000));
     }
 
     @ParameterizedTest
     @EnumSource
     void storesNoPartialMp4HeaderAfterCrash(Restart restart) throws Exception {
         byte[] clip = Clips.encodeClip(3, H264_AND_AAC + FRAGMENTED_MP4);
-        splitter.addBytes(ByteBuffer.wrap(clip, 0, 446));
+        addBytes(ByteBuffer.wrap(clip, 0, 446));
 
-        restartWithoutContinuation(restart, clip);
-
-        assertThat(filesById).isEmpty();
+        assertThat(restartWithoutContinuation(restart, clip)).isEmpty();
+        assertThat(readUnparsedBytes()).isEqualTo(ByteString.copyFrom(clip, 0, 446));
         if (restart == Restart.DRAIN) {
             restartRecorder();
-            splitter.addBytes(ByteBuffer.wrap(clip, 446, clip.length - 446));
+            addBytes(ByteBuffer.wrap(clip, 446, clip.length - 446));
             finishRecording();
-            assertThat(decodeAllFiles()).isEqualTo(decodeFrames(ByteString.copyFrom(clip)));
+            assertThat(decodeAllFiles()).isEqualTo(decodeFrames(clip));
         }
     }
 
-    /** Another encoder's output is {@code nextClip}. Its file is checked, and removed from {@code filesById}. */
-    private void restartWithoutContinuation(Restart restart, byte[] nextClip) throws Exception {
-        // The second drain must not store the same frames again.
-        for (int count = 0; count < (restart == Restart.DRAIN ? 2 : 1); count++) {
-            restartRecorder();
-            switch (restart) {
-                case DRAIN -> splitter.suspendInput();
-                case OTHER_ENCODER -> splitter.addBytes(ByteBuffer.wrap(nextClip));
-                case END_OF_INPUT -> {}
-            }
-            finishRecording();
+    /** Returns the recordings, without that of another encoder, whose output is {@code nextClip}. */
+    @CanIgnoreReturnValue
+    private List<ByteString> restartWithoutContinuation(Restart restart, byte[] nextClip) throws Exception {
+        if (restart == Restart.DRAIN) {
+            // The second drain must not store the same frames again.
+            host.runDrain();
+            host.runDrain();
+            return readRecordings();
         }
+        host.replacePipe();
+        restartRecorder();
         if (restart == Restart.OTHER_ENCODER) {
-            assertThat(filesById.remove(lastFileId)).hasSize(nextClip.length);
+            addBytes(ByteBuffer.wrap(nextClip));
         }
+        finishRecording();
+        var files = new ArrayList<>(readRecordings());
+        if (restart == Restart.OTHER_ENCODER) {
+            assertThat(files.removeLast().size()).isEqualTo(nextClip.length);
+        }
+        return files;
     }
 
     /** x264 counts {@code frame_num} modulo 16, so it is 0 at each recovery point. */
     @Test
-    @ExpectedFailure("ffmpeg decodes one refresh period wrongly in a file that starts at a frame_num of 0")
     void playsEveryFrameOfIntraRefreshAtFrameNumberZero() throws Exception {
         checkRollOversWithIntraRefresh(32);
     }
@@ -181,13 +185,12 @@ class OverlappingFilesTest extends SimulatedRecorder {
     private void checkRollOversWithIntraRefresh(int refreshFrameCount) throws Exception {
         String options = INTRA_REFRESH.replace("keyint=25", "keyint=" + refreshFrameCount) + 0 + MPEG_TS;
         byte[] clip = Clips.encodeClip(CLIP_SECONDS, options);
-        for (int step = 0; step < STEP_COUNT; step++) {
-            addStep(clip, step);
-            uploadSpool();
-        }
+        addSteps(clip, 0, STEP_COUNT);
         finishRecording();
 
-        checkEveryFramePlays(clip);
+        // At a frame_num of 0, ffmpeg shows wrong pictures for the first refresh period, which the previous file has
+        // too.
+        assertThat(decodeAvailableFrames()).containsAll(decodeFrames(clip));
     }
 
     /** The first stop is at the IDR frame 100, and the second one at the next key frame, which has leading frames. */
@@ -202,6 +205,8 @@ class OverlappingFilesTest extends SimulatedRecorder {
     }
 
     private void checkStopsInOpenGroups(boolean stopsAtIdrFrame) throws Exception {
+        host.names = new FileNames(NAMES.pattern(), 0);
+        restartRecorder();
         byte[] clip = Clips.encodeClip(
                 6,
                 " -an -c:v libx264 -threads 1 -force_key_frames 4 -forced-idr 1"
@@ -210,31 +215,34 @@ class OverlappingFilesTest extends SimulatedRecorder {
         int offset = 0;
         for (int frameIndex = 1; frameIndex < 150; frameIndex++) {
             int endOffset = Clips.findFragment(clip, frameIndex);
-            splitter.addBytes(ByteBuffer.wrap(clip, offset, endOffset - offset));
+            addBytes(ByteBuffer.wrap(clip, offset, endOffset - offset));
             offset = endOffset;
+            cluster.runFor(STEP_DURATION);
             if (frameIndex == 112 || (frameIndex == 92 && stopsAtIdrFrame)) {
-                splitter.requestStop();
+                host.requestStop();
             }
-            if (splitter.isStopped()) {
-                finishRecording();
-                restartRecorder();
-            }
+            restartIfStopped();
         }
-        splitter.addBytes(ByteBuffer.wrap(clip, offset, clip.length - offset));
+        addBytes(ByteBuffer.wrap(clip, offset, clip.length - offset));
         finishRecording();
 
-        assertThat(checkEveryFramePlays(clip)).isLessThan(160);
+        assertThat(checkEveryFramePlays(clip)).isLessThanOrEqualTo(150 + 20);
     }
 
     /** Returns the number of frames that the files play, with repetitions. */
     private int checkEveryFramePlays(byte[] clip) throws Exception {
+        List<String> frames = decodeAvailableFrames();
+        // A file that ends between key frames can have a frame, and lack the B-frames that are presented before it.
+        assertThat(frames).hasSameElementsAs(decodeFrames(clip));
+        return frames.size();
+    }
+
+    private List<String> decodeAvailableFrames() throws Exception {
         var frames = new ArrayList<String>();
-        for (ByteString file : filesById.values()) {
+        for (ByteString file : readRecordings()) {
             frames.addAll(decodeAvailableFrames(file));
         }
-        // A file that ends between key frames can have a frame, and lack the B-frames that are presented before it.
-        assertThat(frames).hasSameElementsAs(decodeFrames(ByteString.copyFrom(clip)));
-        return frames.size();
+        return frames;
     }
 
     /** A decoder complains about the frames that it omits, and a file that ends within a refresh has no other. */

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.leasefs.testkit.Clips;
-import io.leasefs.testkit.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -34,7 +33,6 @@ class PidChangeTest extends SimulatedRecorder {
     }
 
     @Test
-    @ExpectedFailure("the file before a change of PIDs ends with the new program tables, whose streams have no frame")
     void fileBeforeChangePlaysWithAllVideoStreams() throws Exception {
         assertFirstFilePlays("0:v");
     }
@@ -45,33 +43,27 @@ class PidChangeTest extends SimulatedRecorder {
     }
 
     @Test
-    @ExpectedFailure("a stop exactly at a change of PIDs drops the last frame of the old stream")
     void stopAtChangeLosesNoFrame() throws Exception {
         assertStopLosesNoFrame(firstStream.size());
     }
 
     private void assertFirstFilePlays(String streamSpecifier) throws Exception {
-        splitter.addBytes(firstStream.asReadOnlyByteBuffer());
-        uploadSpool();
-        splitter.addBytes(secondStream.asReadOnlyByteBuffer());
+        addBytes(firstStream);
+        addBytes(secondStream);
         finishRecording();
 
         Path file = Files.write(
-                directory.resolve("first.ts"),
-                filesById.values().iterator().next().toByteArray());
+                directory.resolve("first.ts"), readRecordings().getFirst().toByteArray());
         assertThat(Clips.decodeFrames("-i " + file + " -map " + streamSpecifier))
                 .isEqualTo(decodeFrames(firstStream));
     }
 
     private void assertStopLosesNoFrame(int stopOffset) throws Exception {
         ByteString input = firstStream.concat(secondStream);
-        splitter.addBytes(input.substring(0, stopOffset).asReadOnlyByteBuffer());
-        splitter.requestStop();
-        nowMillis += FlushSchedule.MAX_KEY_FRAME_WAIT_MILLIS;
-        splitter.runTimers();
-        finishRecording();
-        restartRecorder();
-        splitter.addBytes(input.substring(stopOffset).asReadOnlyByteBuffer());
+        addBytes(input.substring(0, stopOffset));
+        host.requestStop();
+        restartAfterExit();
+        addBytes(input.substring(stopOffset));
         finishRecording();
 
         List<String> expectedFrames = new ArrayList<>(decodeFrames(firstStream));

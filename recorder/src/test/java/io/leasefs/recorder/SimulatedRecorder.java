@@ -3,123 +3,145 @@ package io.leasefs.recorder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.leasefs.recorder.Segment.FlushTarget;
+import io.leasefs.client.FileStatus;
+import io.leasefs.client.simulation.SimulatedClient;
+import io.leasefs.client.simulation.SimulatedCluster;
+import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.protocol.wire.FeedAlert;
+import io.leasefs.recorder.split.FileNames;
 import io.leasefs.testkit.Clips;
 import io.leasefs.testkit.SeededContent;
+import io.leasefs.testkit.servers.ClusterOptions;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.api.AfterEach;
+import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Splits real clips on a simulated clock. A map stands in for the cluster, and loses no acknowledged byte. */
+/** Records real clips into a simulated cluster. The recorder's wall clock starts at a full hour. */
 abstract class SimulatedRecorder {
     static final int CLIP_SECONDS = 8;
     static final int STEP_COUNT = 25 * CLIP_SECONDS;
+    static final Duration STEP_DURATION = Duration.ofMillis(40);
     static final SeededContent CONTENT = new SeededContent(1);
     static final FileNames NAMES = FileNames.createSeries("/%M%S", Duration.ofSeconds(3));
 
-    final Map<Long, ByteString> filesById = new LinkedHashMap<>();
-    final List<String> paths = new ArrayList<>();
-    FlushSchedule.Settings flushSettings = new FlushSchedule.Settings(FlushSchedule.DEFAULT_INTERVAL, false);
-    long spoolBytes = 1 << 20;
-    long nowMillis;
-    long lastFileId;
-    SpoolDirectory spoolDirectory;
-    Spool spool;
-    StreamSplitter splitter;
+    SimulatedCluster cluster;
+    RecorderHost host;
+    SimulatedClient reader;
 
     @TempDir
     Path directory;
 
     @BeforeEach
     void startRecorder() throws IOException {
-        spoolDirectory = openSpoolDirectory();
-        spool = new Spool(spoolDirectory, "cluster", NAMES.pattern(), spoolBytes);
-        splitter = new StreamSplitter(spool, NAMES, flushSettings, this::readWallClock, () -> nowMillis);
+        startCluster(1);
+        host.restartRecorder();
     }
 
-    @AfterEach
-    void stopRecorder() throws IOException {
-        spoolDirectory.close();
+    /** Replaces the cluster and the recorder's host, and starts no recorder. */
+    void startCluster(long seed) {
+        cluster = SimulatedCluster.startCluster(seed, ClusterOptions.DEFAULT.withServerCounts(1, 3));
+        reader = cluster.createClient();
+        host = createHost();
     }
 
-    SpoolDirectory openSpoolDirectory() throws IOException {
-        return SpoolDirectory.openDirectory(directory.resolve("spool"));
+    RecorderHost createHost() {
+        var newHost = new RecorderHost(cluster, NAMES);
+        long wallClockMillis = Objects.requireNonNull(newHost.node.getHost().getProcess())
+                .createLoop()
+                .getWallClockMillis();
+        newHost.node.getHost().shiftWallClock(Duration.ofMillis(-(wallClockMillis % 3_600_000)));
+        return newHost;
     }
 
-    Instant readWallClock() {
-        return Instant.ofEpochMilli(nowMillis);
+    /** Cuts the recorder off from the cluster, until {@link #endOutage} or {@link #finishRecording}. */
+    void startOutage() {
+        cluster.isolateNode(host.node);
     }
 
-    void addStep(byte[] clip, int step) throws IOException {
+    void endOutage() {
+        cluster.removePartitions();
+    }
+
+    void addBytes(ByteString bytes) {
+        host.addBytes(bytes);
+    }
+
+    void addBytes(ByteBuffer bytes) {
+        host.addBytes(ByteString.copyFrom(bytes));
+    }
+
+    /** Writes the share of {@code clip} that belongs to one frame time, and lets that time pass. */
+    void addStep(byte[] clip, int step) {
         int startIndex = (int) ((long) clip.length * step / STEP_COUNT);
         int endIndex = (int) ((long) clip.length * (step + 1) / STEP_COUNT);
-        nowMillis += 1000 * CLIP_SECONDS / STEP_COUNT;
-        splitter.addBytes(ByteBuffer.wrap(clip, startIndex, endIndex - startIndex));
+        host.pipe.writeBytes(ByteString.copyFrom(clip, startIndex, endIndex - startIndex));
+        cluster.runFor(STEP_DURATION);
     }
 
-    void restartRecorder() throws Exception {
-        stopRecorder();
-        startRecorder();
-        for (Segment segment : spool.listSegments()) {
-            if (segment.record.getFileId() != 0) {
-                long recoveredOffset = segment.convertToOffset(filesById
-                        .getOrDefault(segment.record.getFileId(), ByteString.EMPTY)
-                        .size());
-                spool.restartSegment(
-                        segment,
-                        recoveredOffset,
-                        SegmentScanner.findEntryPoint(spool.getLog(), segment.record, recoveredOffset));
-            }
+    void addSteps(byte[] clip, int startStep, int endStep) {
+        for (int step = startStep; step < endStep; step++) {
+            addStep(clip, step);
         }
     }
 
-    void finishRecording() throws Exception {
-        splitter.endInput(false);
-        uploadSpool();
-        assertThat(spool.isDrained()).isTrue();
+    void restartRecorder() throws IOException {
+        host.restartRecorder();
     }
 
-    void uploadSpool() throws Exception {
-        for (Segment segment; (segment = spool.waitForSegment(Duration.ofMillis(1))) != null; ) {
-            FlushTarget target = spool.waitForFlushTarget(segment, Duration.ofMillis(1));
-            if (segment.isAcknowledged()) {
-                spool.removeSegment(segment);
-            } else if (target == null) {
-                return;
-            } else {
-                flushFile(segment, target);
-            }
+    /** Restarts the recorder on the same pipe if a stop has ended it, which must have succeeded. */
+    void restartIfStopped() throws IOException {
+        if (host.hasExited()) {
+            restartAfterExit();
         }
     }
 
-    void flushFile(Segment segment, FlushTarget target) throws Exception {
-        if (segment.record.getFileId() == 0) {
-            long fileId = ++lastFileId;
-            spool.changeRecord(segment, record -> record.setFileId(fileId));
-            spool.waitUntilIndexSaved();
-            filesById.put(segment.record.getFileId(), segment.record.getStart().getHeader());
-            paths.add(NAMES.formatPath(segment.record.getPeriodMillis(), 0));
-        }
-        ByteBuffer bytes = ByteBuffer.allocate((int) (target.offset() - segment.acknowledgedOffset));
-        spool.getLog().verifyBytes(segment.acknowledgedOffset, target.offset());
-        spool.getLog().readBytes(segment.acknowledgedOffset, bytes);
-        filesById.merge(segment.record.getFileId(), ByteString.copyFrom(bytes.flip()), ByteString::concat);
-        spool.acknowledgeFlush(segment, target);
+    void restartAfterExit() throws IOException {
+        assertThat(host.waitForExit()).isEmpty();
+        restartRecorder();
+    }
+
+    /** Ends the input, and asserts that the recorder succeeds and leaves an empty spool. */
+    void finishRecording() {
+        endOutage();
+        assertThat(host.endInput()).isEmpty();
+        assertThat(host.storage.listFiles()).isEmpty();
+    }
+
+    /** Returns the sorted paths of the files, once all are closed. */
+    List<String> listPaths() throws IOException {
+        cluster.waitUntil(() -> cluster.listFiles().stream().noneMatch(FileInode::isOpen));
+        return cluster.waitForResult(reader.getAsyncClient().listDirectory("/")).stream()
+                .map(FileStatus::path)
+                .sorted()
+                .toList();
+    }
+
+    /** Returns the files that are not unparsed, in the order of their names. */
+    List<ByteString> readRecordings() throws IOException {
+        return readFiles(false);
+    }
+
+    ByteString readUnparsedBytes() throws IOException {
+        return ByteString.copyFrom(readFiles(true));
+    }
+
+    List<FeedAlert.Kind> listAlerts() {
+        return cluster.getCommittedState().getFeeds().getFeeds().stream()
+                .flatMap(feed -> feed.getAlertsList().stream())
+                .map(FeedAlert::getKind)
+                .toList();
     }
 
     List<String> decodeAllFiles() throws Exception {
         var frames = new ArrayList<String>();
-        for (ByteString file : filesById.values()) {
+        for (ByteString file : readRecordings()) {
             frames.addAll(decodeFrames(file));
         }
         return frames;
@@ -127,5 +149,23 @@ abstract class SimulatedRecorder {
 
     List<String> decodeFrames(ByteString file) throws Exception {
         return Clips.decodeFrames("-i " + Files.write(directory.resolve("file"), file.toByteArray()));
+    }
+
+    List<String> decodeFrames(byte[] file) throws Exception {
+        return decodeFrames(ByteString.copyFrom(file));
+    }
+
+    static ByteString generateBytes(long offset, int length) {
+        return ByteString.copyFrom(CONTENT.generateBytes(offset, length));
+    }
+
+    private List<ByteString> readFiles(boolean isUnparsed) throws IOException {
+        var files = new ArrayList<ByteString>();
+        for (String path : listPaths()) {
+            if (path.endsWith(FileNames.UNPARSED_SUFFIX) == isUnparsed) {
+                files.add(ByteString.copyFrom(reader.readFile(path)));
+            }
+        }
+        return files;
     }
 }

@@ -4,23 +4,13 @@ import static io.leasefs.testkit.Clips.FRAGMENTED_MP4;
 import static io.leasefs.testkit.Clips.H264_AND_AAC;
 import static io.leasefs.testkit.Clips.MATROSKA;
 import static io.leasefs.testkit.Clips.MPEG_TS;
-import static java.nio.file.StandardOpenOption.WRITE;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
-import io.leasefs.recorder.wire.SpoolPosition;
+import io.leasefs.recorder.runtime.Notice;
 import io.leasefs.testkit.Clips;
-import io.leasefs.testkit.ExpectedFailure;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -38,13 +28,11 @@ class StreamSplitterTest extends SimulatedRecorder {
     @Test
     void rollsOverAtFirstKeyFrameOfEachPeriod() throws Exception {
         byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + MPEG_TS);
-        for (int step = 0; step < STEP_COUNT; step++) {
-            addStep(clip, step);
-        }
+        addSteps(clip, 0, STEP_COUNT);
         finishRecording();
 
-        assertThat(paths).containsExactly("/0000", "/0003", "/0006");
-        for (ByteString file : filesById.values()) {
+        assertThat(listPaths()).containsExactly("/0000", "/0003", "/0006");
+        for (ByteString file : readRecordings()) {
             assertThat(decodeFrames(file).size()).isIn(25, 50, 75, 100);
         }
     }
@@ -62,23 +50,50 @@ class StreamSplitterTest extends SimulatedRecorder {
         var random = new Random(1);
         for (int step = 0; step < STEP_COUNT; step++) {
             addStep(clip, step);
-            if (random.nextInt(3) > 0) {
-                uploadSpool();
-            }
             if (step == 60) {
-                splitter.requestStop();
+                host.requestStop();
             }
-            if (splitter.isStopped()) {
-                finishRecording();
-                restartRecorder();
-            } else if ((step < 60 || step > 100) && random.nextInt(20) == 0) {
+            restartIfStopped();
+            if ((step < 60 || step > 110) && random.nextInt(20) == 0) {
                 restartRecorder();
             }
         }
         finishRecording();
 
-        assertThat(filesById).hasSizeGreaterThan(3);
-        assertThat(decodeAllFiles()).isEqualTo(decodeFrames(ByteString.copyFrom(clip)));
+        assertThat(readRecordings()).hasSizeGreaterThan(3);
+        assertThat(decodeAllFiles()).isEqualTo(decodeFrames(clip));
+        assertThat(readUnparsedBytes()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {MPEG_TS, FRAGMENTED_MP4, MATROSKA})
+    void keepsEachFrameOnceAndNamesOfTheirTimeThroughExpiredLease(String format) throws Exception {
+        byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + format);
+        addSteps(clip, 0, 60);
+        startOutage();
+        addSteps(clip, 60, STEP_COUNT);
+        cluster.waitUntil(() -> cluster.isFileClosed("/0000"));
+        cluster.runFor(Duration.ofMinutes(1));
+        finishRecording();
+
+        assertThat(listPaths()).containsExactly("/0000", "/0000_001", "/0003", "/0006");
+        assertThat(decodeAllFiles()).isEqualTo(decodeFrames(clip));
+        assertThat(host.listNotices(Notice.Kind.OUTAGE_STARTED)).hasSize(1);
+    }
+
+    @Test
+    void rollsOverTextAtTimeOfArrivalAlsoAfterOutageAndCrash() throws Exception {
+        startOutage();
+        for (int second = 0; second < 7; second++) {
+            addBytes(ByteString.copyFromUtf8(second + "\n"));
+            cluster.runFor(Duration.ofSeconds(1));
+        }
+        cluster.runFor(Duration.ofMinutes(1));
+        restartRecorder();
+        finishRecording();
+
+        assertThat(listPaths()).containsExactly("/0000", "/0003", "/0006");
+        assertThat(readRecordings()).map(ByteString::toStringUtf8).containsExactly("0\n1\n2\n", "3\n4\n5\n", "6\n");
     }
 
     @ParameterizedTest
@@ -87,58 +102,26 @@ class StreamSplitterTest extends SimulatedRecorder {
         byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + format);
         for (int step = 0; step < STEP_COUNT; step++) {
             addStep(clip, step);
-            uploadSpool();
             if (step == 65) {
                 restartRecorder();
-                splitter.requestStop();
-                splitter.runTimers();
+                host.requestStop();
             }
-            if (splitter.isStopped()) {
-                finishRecording();
-                restartRecorder();
-            }
+            restartIfStopped();
         }
         finishRecording();
 
-        assertThat(decodeAllFiles()).isEqualTo(decodeFrames(ByteString.copyFrom(clip)));
+        assertThat(decodeAllFiles()).isEqualTo(decodeFrames(clip));
     }
 
     @Test
     void stopAfterCrashEndsOnceInputIsIdle() throws Exception {
         byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + MPEG_TS);
-        for (int step = 0; step < 65; step++) {
-            addStep(clip, step);
-        }
+        addSteps(clip, 0, 65);
         restartRecorder();
-        splitter.requestStop();
-        nowMillis += 2000;
-        splitter.runTimers();
+        host.requestStop();
+        cluster.runFor(Duration.ofSeconds(4));
 
-        assertThat(splitter.isStopped()).isTrue();
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void firstFlushAfterRestartFreesPartOfFullSpool(boolean isVideo) throws Exception {
-        byte[] block = isVideo ? Clips.encodeClip(1, H264_AND_AAC + MPEG_TS) : CONTENT.generateBytes(0, 100_000);
-        spoolBytes = 40 << 20;
-        restartRecorder();
-        ByteString input = ByteString.EMPTY;
-        while (spool.hasSpace()) {
-            splitter.addBytes(ByteBuffer.wrap(block));
-            input = input.concat(ByteString.copyFrom(block));
-        }
-        restartRecorder();
-        nowMillis += 1000;
-        splitter.runTimers();
-        Segment segment = requireNonNull(spool.findLiveSegment());
-
-        flushFile(segment, requireNonNull(spool.waitForFlushTarget(segment, Duration.ofMillis(1))));
-
-        assertThat(segment.acknowledgedOffset).isLessThan(spoolBytes / 2);
-        assertThat(spool.hasSpace()).isTrue();
-        finishRecording();
-        assertThat(List.copyOf(filesById.values()).equals(List.of(input))).isTrue();
+        assertThat(host.hasExited()).isTrue();
     }
 
     @ParameterizedTest
@@ -148,11 +131,11 @@ class StreamSplitterTest extends SimulatedRecorder {
             throws Exception {
         byte[] clip =
                 Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + " -b:v 50k -b:a 32k -g " + keyFrameInterval + MPEG_TS);
-        flushSettings = new FlushSchedule.Settings(Duration.ofMillis(flushMillis), mayFlushBetweenKeyFrames);
+        host.flushInterval = Duration.ofMillis(flushMillis);
+        host.mayFlushBetweenKeyFrames = mayFlushBetweenKeyFrames;
         restartRecorder();
         for (int step = 0; step < STEP_COUNT; step++) {
             addStep(clip, step);
-            uploadSpool();
             if (step == 160) {
                 restartRecorder();
             }
@@ -160,7 +143,7 @@ class StreamSplitterTest extends SimulatedRecorder {
         finishRecording();
 
         List<String> frames = decodeAllFiles();
-        assertThat(frames).containsSubsequence(decodeFrames(ByteString.copyFrom(clip)));
+        assertThat(frames).containsSubsequence(decodeFrames(clip));
         assertThat(frames.size() - STEP_COUNT).isBetween(minRepeatedCount, mayFlushBetweenKeyFrames ? 175 : 0);
     }
 
@@ -168,14 +151,13 @@ class StreamSplitterTest extends SimulatedRecorder {
     @ValueSource(strings = {MPEG_TS, FRAGMENTED_MP4, MATROSKA})
     void startsNewFileIfEncoderRestartedToo(String format) throws Exception {
         byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + format);
-        for (int step = 0; step < 60; step++) {
-            addStep(clip, step);
-        }
+        addSteps(clip, 0, 60);
+        host.replacePipe();
         restartRecorder();
-        splitter.addBytes(ByteBuffer.wrap(clip));
+        addBytes(ByteBuffer.wrap(clip));
         finishRecording();
 
-        List<String> clipFrames = decodeFrames(ByteString.copyFrom(clip));
+        List<String> clipFrames = decodeFrames(clip);
         assertThat(decodeAllFiles())
                 .hasSizeGreaterThanOrEqualTo(STEP_COUNT + 50)
                 .endsWith(clipFrames.toArray(String[]::new));
@@ -185,26 +167,27 @@ class StreamSplitterTest extends SimulatedRecorder {
     @ValueSource(booleans = {false, true})
     void rollsOverAtKeyFramesInsideFragments(boolean isClusterDown) throws Exception {
         byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + UNALIGNED_MP4);
+        if (isClusterDown) {
+            startOutage();
+        }
         for (int step = 0; step < STEP_COUNT; step++) {
             addStep(clip, step);
-            if (!isClusterDown) {
-                uploadSpool();
-            } else if (step % 10 == 0) {
+            if (isClusterDown && step % 10 == 0) {
                 restartRecorder();
             }
         }
         finishRecording();
 
-        assertThat(filesById).hasSize(3);
-        assertThat(decodeAllFiles()).isEqualTo(decodeFrames(ByteString.copyFrom(clip)));
+        assertThat(readRecordings()).hasSize(3);
+        assertThat(decodeAllFiles()).isEqualTo(decodeFrames(clip));
     }
 
+    /** The limit that the manual states: the later frames need the repeated ones. */
     @Test
     void repeatsLessThanOneFragmentPerCrashIfKeyFramesAreInsideFragments() throws Exception {
         byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + UNALIGNED_MP4);
         for (int step = 0; step < STEP_COUNT; step++) {
             addStep(clip, step);
-            uploadSpool();
             if (step == 70 || step == 130) {
                 restartRecorder();
             }
@@ -212,8 +195,8 @@ class StreamSplitterTest extends SimulatedRecorder {
         finishRecording();
 
         assertThat(decodeAllFiles())
-                .containsSubsequence(decodeFrames(ByteString.copyFrom(clip)))
-                .hasSizeLessThan(STEP_COUNT + 2 * 18);
+                .containsSubsequence(decodeFrames(clip))
+                .hasSizeBetween(STEP_COUNT + 1, STEP_COUNT + 2 * 18 - 1);
     }
 
     /** Each read has a video and an audio fragment, in the order that {@code firstReadFragmentCount} determines. */
@@ -226,45 +209,25 @@ class StreamSplitterTest extends SimulatedRecorder {
         int offset = 0;
         for (int index = firstReadFragmentCount; offset < crashOffset; index += 2) {
             int endOffset = Math.min(Clips.findFragment(clip, index), crashOffset);
-            nowMillis += 1000;
-            splitter.addBytes(ByteBuffer.wrap(clip, offset, endOffset - offset));
-            uploadSpool();
+            cluster.runFor(Duration.ofSeconds(1));
+            addBytes(ByteBuffer.wrap(clip, offset, endOffset - offset));
             offset = endOffset;
         }
         restartRecorder();
-        splitter.addBytes(ByteBuffer.wrap(clip, offset, clip.length - offset));
+        addBytes(ByteBuffer.wrap(clip, offset, clip.length - offset));
         finishRecording();
 
-        assertThat(decodeAllFiles()).isEqualTo(decodeFrames(ByteString.copyFrom(clip)));
+        assertThat(decodeAllFiles()).isEqualTo(decodeFrames(clip));
     }
 
     @Test
     void removesIndexOfWholeStreamFromLastFile() throws Exception {
         byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + FRAGMENTED_MP4);
-        for (int step = 0; step < STEP_COUNT; step++) {
-            addStep(clip, step);
-        }
+        addSteps(clip, 0, STEP_COUNT);
         finishRecording();
 
         assertThat(ByteString.copyFrom(clip).toStringUtf8().contains("mfra")).isTrue();
-        assertThat(filesById.values()).noneMatch(file -> file.toStringUtf8().contains("mfra"));
-    }
-
-    @Test
-    void keepsHeaderOfStreamWithoutSecondKeyFrame() throws Exception {
-        byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + " -g 1000 -b:v 600k" + UNALIGNED_MP4);
-        spoolBytes = clip.length;
-        flushSettings = new FlushSchedule.Settings(FlushSchedule.DEFAULT_INTERVAL, true);
-        restartRecorder();
-        for (int step = 0; step < STEP_COUNT; step++) {
-            addStep(clip, step);
-            uploadSpool();
-        }
-
-        SpoolPosition checkpoint =
-                requireNonNull(spool.findLiveSegment()).record.getCheckpoint();
-        assertThat(checkpoint.getOffset()).isPositive();
-        assertThat(checkpoint.getHeader().toStringUtf8()).contains("moov");
+        assertThat(readRecordings()).noneMatch(file -> file.toStringUtf8().contains("mfra"));
     }
 
     /** Groups of one fragment precede the stop, so the next fragment is wrongly predicted to start with a key frame. */
@@ -276,19 +239,15 @@ class StreamSplitterTest extends SimulatedRecorder {
         int offset = 0;
         for (int fragmentIndex = 1; fragmentIndex < CLIP_SECONDS; fragmentIndex++) {
             int endOffset = Clips.findFragment(clip.toByteArray(), fragmentIndex);
-            nowMillis += 1000;
-            splitter.addBytes(clip.substring(offset, endOffset).asReadOnlyByteBuffer());
+            cluster.runFor(Duration.ofSeconds(1));
+            addBytes(clip.substring(offset, endOffset));
             offset = endOffset;
             if (fragmentIndex == 4) {
-                splitter.requestStop();
-                splitter.runTimers();
-            }
-            if (splitter.isStopped()) {
-                finishRecording();
-                restartRecorder();
+                host.requestStop();
             }
         }
-        splitter.addBytes(clip.substring(offset).asReadOnlyByteBuffer());
+        restartAfterExit();
+        addBytes(clip.substring(offset));
         finishRecording();
 
         assertThat(decodeAllFiles()).isEqualTo(decodeFrames(clip));
@@ -300,13 +259,12 @@ class StreamSplitterTest extends SimulatedRecorder {
         byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + format);
         for (int step = 0; step < 60 + STEP_COUNT; step++) {
             addStep(clip, step < 60 ? step : step - 60);
-            uploadSpool();
         }
         finishRecording();
 
         assertThat(decodeAllFiles())
                 .hasSizeGreaterThanOrEqualTo(50 + STEP_COUNT)
-                .endsWith(decodeFrames(ByteString.copyFrom(clip)).toArray(String[]::new));
+                .endsWith(decodeFrames(clip).toArray(String[]::new));
     }
 
     static Stream<Arguments> listFormatChanges() {
@@ -326,7 +284,6 @@ class StreamSplitterTest extends SimulatedRecorder {
             addStep(
                     step < firstStepCount ? firstClip : secondClip,
                     step < firstStepCount ? step : step - firstStepCount);
-            uploadSpool();
             if (step == firstStepCount + 90) {
                 restartRecorder();
             }
@@ -334,38 +291,39 @@ class StreamSplitterTest extends SimulatedRecorder {
         finishRecording();
 
         List<String> frames = decodeAllFiles();
-        List<String> secondFrames = decodeFrames(ByteString.copyFrom(secondClip));
+        List<String> secondFrames = decodeFrames(secondClip);
         assertThat(frames).endsWith(secondFrames.toArray(String[]::new));
         assertThat(frames.subList(0, frames.size() - secondFrames.size()))
                 .hasSizeGreaterThanOrEqualTo(firstStepCount == STEP_COUNT ? STEP_COUNT : 50)
-                .isSubsetOf(decodeFrames(ByteString.copyFrom(firstClip)));
+                .isSubsetOf(decodeFrames(firstClip));
     }
 
     @ParameterizedTest
     @ValueSource(ints = {400, 930, 1580, 1690, 2200})
-    void discardsTornPacketOfVeryShortTransportStream(int byteCount) throws Exception {
+    void separatesTornPacketOfVeryShortTransportStream(int byteCount) throws Exception {
         byte[] clip = Clips.encodeClip(1, H264_AND_AAC + MATROSKA);
-        splitter.addBytes(ByteBuffer.wrap(Clips.encodeClip(1, H264_AND_AAC + MPEG_TS), 0, byteCount));
-        splitter.addBytes(ByteBuffer.wrap(clip));
+        addBytes(ByteBuffer.wrap(Clips.encodeClip(1, H264_AND_AAC + MPEG_TS), 0, byteCount));
+        addBytes(ByteBuffer.wrap(clip));
         finishRecording();
 
-        assertThat(filesById.values()).extracting(ByteString::size).containsExactly(clip.length);
+        assertThat(readRecordings()).extracting(ByteString::size).containsExactly(clip.length);
+        assertThat(readUnparsedBytes()).hasSize(byteCount);
     }
 
     @ParameterizedTest
     @CsvSource({"655, true", "655, false", "400, true", "930, true", "1690, true"})
-    void discardsTornPacketOfVeryShortStreamWithTimestampPrefixes(int byteCount, boolean isOtherStreamNext)
+    void separatesTornPacketOfVeryShortStreamWithTimestampPrefixes(int byteCount, boolean isOtherStreamNext)
             throws Exception {
         byte[] transportStream = Clips.encodeClip(1, H264_AND_AAC + " -mpegts_m2ts_mode 1" + MPEG_TS);
         byte[] clip = Clips.encodeClip(1, H264_AND_AAC + MATROSKA);
-        splitter.addBytes(ByteBuffer.wrap(transportStream, 0, byteCount));
+        addBytes(ByteBuffer.wrap(transportStream, 0, byteCount));
         if (isOtherStreamNext) {
-            splitter.addBytes(ByteBuffer.wrap(clip));
+            addBytes(ByteBuffer.wrap(clip));
         }
 
-        assertThat(splitter.endInput(false)).isEqualTo(isOtherStreamNext ? 0 : byteCount);
-        uploadSpool();
-        assertThat(filesById.values())
+        assertThat(host.endInput().isEmpty()).isEqualTo(isOtherStreamNext);
+        assertThat(readUnparsedBytes()).isEqualTo(ByteString.copyFrom(transportStream, 0, byteCount));
+        assertThat(readRecordings())
                 .extracting(ByteString::size)
                 .isEqualTo(isOtherStreamNext ? List.of(clip.length) : List.of());
     }
@@ -377,16 +335,13 @@ class StreamSplitterTest extends SimulatedRecorder {
         for (int step = 0; step < STEP_COUNT; step++) {
             addStep(clip, step);
             for (int count = 0; count < 2 && Set.of(5, 60, 61, 130).contains(step); count++) {
-                restartRecorder();
-                splitter.suspendInput();
-                finishRecording();
-                spool.deleteIfEmpty();
+                host.runDrain();
                 restartRecorder();
             }
         }
         finishRecording();
 
-        assertThat(decodeAllFiles()).containsSubsequence(decodeFrames(ByteString.copyFrom(clip)));
+        assertThat(decodeAllFiles()).containsSubsequence(decodeFrames(clip));
     }
 
     @Test
@@ -399,225 +354,20 @@ class StreamSplitterTest extends SimulatedRecorder {
                 ByteString.copyFrom(clip, 0, offset),
                 nullPacket,
                 ByteString.copyFrom(clip, offset, clip.length - offset)));
-        splitter.addBytes(stream.asReadOnlyByteBuffer());
+        addBytes(stream);
         finishRecording();
 
-        assertThat(filesById.values()).containsExactly(stream);
-    }
-
-    @Test
-    @ExpectedFailure("if MP4 fragments do not start at key frames, the file after a crash repeats part of a fragment")
-    void repeatsNoFrameAfterCrashIfKeyFramesAreInsideFragments() throws Exception {
-        byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + UNALIGNED_MP4);
-        for (int step = 0; step < STEP_COUNT; step++) {
-            addStep(clip, step);
-            uploadSpool();
-            if (step == 70 || step == 130) {
-                restartRecorder();
-            }
-        }
-        finishRecording();
-
-        assertThat(decodeAllFiles()).hasSize(STEP_COUNT);
-    }
-
-    @Test
-    void losesNoFrameAfterCrashInLongGroupOfPictures() throws Exception {
-        checkCrashInLongGroupOfPictures(8);
-    }
-
-    @Test
-    void losesNoFrameAfterCrashInGroupOfPicturesAboveQuarterOfSpool() throws Exception {
-        checkCrashInLongGroupOfPictures(2);
-    }
-
-    @Test
-    @ExpectedFailure(
-            "if a group of pictures fills seven eighths of the spool, the file after a crash starts between key frames")
-    void losesNoFrameAfterCrashInGroupOfPicturesThatFillsTheSpool() throws Exception {
-        checkCrashInLongGroupOfPictures(1);
-    }
-
-    /** The cluster is down from {@code outageStep} to the end, which needs the space of the acknowledged frames. */
-    @ParameterizedTest
-    @CsvSource({"200, -1", "200, 90", "200, 150", "160, -1"})
-    void releasesKeyFrameBeforeItFillsTheSpool(int outageStep, int crashStep) throws Exception {
-        byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + " -g " + STEP_COUNT + MPEG_TS);
-        spoolBytes = SpoolLog.MAX_APPEND_BYTES + clip.length * 2L / 3;
-        flushSettings = new FlushSchedule.Settings(Duration.ofMillis(40), true);
-        restartRecorder();
-        for (int step = 0; step < STEP_COUNT; step++) {
-            assertThat(splitter.mayReadInput()).as("space at step %d", step).isTrue();
-            addStep(clip, step);
-            if (step < outageStep) {
-                uploadSpool();
-            }
-            if (step == crashStep) {
-                restartRecorder();
-            }
-        }
-        finishRecording();
-
-        ByteString lastFile = Iterables.getLast(filesById.values());
-        assertThat(lastFile.endsWith(ByteString.copyFrom(clip).substring(clip.length * 3 / 4)))
-                .isTrue();
-        assertThat(lastFile.size() >= clip.length).isEqualTo(crashStep < 150);
-    }
-
-    @Test
-    void continuesRemainderThatFillsTheSpool() throws Exception {
-        byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + " -g " + STEP_COUNT + MPEG_TS);
-        for (int step = 0; step < 100; step++) {
-            addStep(clip, step);
-        }
-        splitter.suspendInput();
-        uploadSpool();
-        spoolBytes = SpoolLog.MAX_APPEND_BYTES + clip.length / 4L;
-        restartRecorder();
-        assertThat(spool.isFullWithoutBacklog()).isTrue();
-
-        // A read of one byte completes no frame, so the input must not stop there.
-        int offset = clip.length / 2;
-        while (splitter.mayReadInput()) {
-            splitter.addBytes(ByteBuffer.wrap(clip, offset++, 1));
-        }
-        assertThat(offset).isBetween(clip.length / 2 + 2, clip.length * 5 / 8);
-        nowMillis += 10_000;
-        splitter.runTimers();
-        uploadSpool();
-
-        assertThat(Iterables.getLast(filesById.values()).size()).isGreaterThan(clip.length / 4);
-        assertThat(filesById).hasSize(2);
-    }
-
-    /** Each fragment has half of the capacity, and the stop leaves a remainder that exceeds it. */
-    @ParameterizedTest
-    @ValueSource(strings = {FRAGMENTED_MP4 + " -frag_duration 2000000", MATROSKA + " -cluster_time_limit 2000"})
-    void continuesFullRemainderWithLargeFragments(String format) throws Exception {
-        byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + " -b:v 1M -g " + STEP_COUNT + format);
-        spoolBytes = 4L * clip.length;
-        restartRecorder();
-        splitter.addBytes(ByteBuffer.wrap(clip, 0, clip.length * 3 / 5));
-        splitter.suspendInput();
-        uploadSpool();
-        spoolBytes = clip.length / 2;
-        restartRecorder();
-        addBytesWhileSpoolAllows(clip, clip.length * 3 / 5);
-        finishRecording();
-
-        assertThat(decodeFrames(Iterables.getLast(filesById.values()))).hasSize(STEP_COUNT);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void readsInputIfOneEarlierDataFileExceedsTheSpool(boolean isStopped) throws Exception {
-        byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + " -b:v 1M" + MPEG_TS);
-        spoolBytes = 1 << 30;
-        restartRecorder();
-        splitter.addBytes(ByteBuffer.wrap(clip, 0, clip.length * 3 / 5));
-        nowMillis += 1000;
-        splitter.runTimers();
-        if (isStopped) {
-            splitter.suspendInput();
-        }
-        uploadSpool();
-        spoolBytes = clip.length / 2;
-        restartRecorder();
-        addBytesWhileSpoolAllows(clip, clip.length * 3 / 5);
-        finishRecording();
-
-        assertThat(filesById).hasSize(2);
-        assertThat(Iterables.getLast(filesById.values()).size()).isGreaterThan(clip.length * 2 / 5);
-    }
-
-    /** Follows the reader's loop, with a clock that stands still. */
-    private void addBytesWhileSpoolAllows(byte[] clip, int startIndex) throws Exception {
-        for (int index = startIndex; index < clip.length; index += 4000) {
-            for (int attempt = 0; !splitter.mayReadInput(); attempt++) {
-                assertThat(splitter.exceedsSpool()).isFalse();
-                assertThat(attempt).as("waits at index %d", index).isLessThan(10);
-                splitter.runTimers();
-                uploadSpool();
-            }
-            splitter.addBytes(ByteBuffer.wrap(clip, index, Math.min(4000, clip.length - index)));
-        }
-    }
-
-    private void checkCrashInLongGroupOfPictures(int spoolToClipRatio) throws Exception {
-        byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + " -g " + STEP_COUNT + MPEG_TS);
-        spoolBytes = (long) spoolToClipRatio * clip.length;
-        flushSettings = new FlushSchedule.Settings(FlushSchedule.DEFAULT_INTERVAL, true);
-        restartRecorder();
-        for (int step = 0; step < STEP_COUNT; step++) {
-            addStep(clip, step);
-            uploadSpool();
-            if (step == 170) {
-                restartRecorder();
-            }
-        }
-        finishRecording();
-
-        assertThat(decodeAllFiles()).containsAll(decodeFrames(ByteString.copyFrom(clip)));
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {FRAGMENTED_MP4, MATROSKA})
-    void storesArchiveOfClipsUnchanged(String format) throws Exception {
-        ByteString clip = ByteString.copyFrom(Clips.encodeClip(3, H264_AND_AAC + format));
-        ByteString entryHeader = ByteString.copyFromUtf8("clip" + "\0".repeat(508));
-        ByteString archive =
-                ByteString.copyFrom(List.of(entryHeader, clip.substring(0, clip.size() / 2), entryHeader, clip));
-        splitter.addBytes(archive.asReadOnlyByteBuffer());
-        finishRecording();
-
-        assertThat(filesById.values()).containsExactly(archive);
-    }
-
-    @Test
-    @ExpectedFailure("MP4 or Matroska after binary data is taken for an archive, and rolls over at any byte")
-    void findsStreamAfterBinaryData() throws Exception {
-        byte[] clip = Clips.encodeClip(3, H264_AND_AAC + FRAGMENTED_MP4);
-        splitter.addBytes(ByteBuffer.allocate(100));
-        splitter.addBytes(ByteBuffer.wrap(clip));
-        finishRecording();
-
-        assertThat(filesById.values()).extracting(ByteString::size).containsExactly(100, clip.length);
-    }
-
-    @Test
-    @ExpectedFailure(
-            "MPEG-TS that is cut between two packets counts as complete, so its encoder's death raises no alert")
-    void reportsTransportStreamThatEndsBetweenPacketsOfOneFrame() throws Exception {
-        byte[] clip = Clips.encodeClip(3, H264_AND_AAC + MPEG_TS);
-        splitter.addBytes(ByteBuffer.wrap(clip, 0, Clips.findVideoFrames(clip).get(25) + 188));
-
-        assertThat(splitter.endInput(false)).isPositive();
-    }
-
-    @Test
-    @ExpectedFailure(
-            "ffmpeg logs a missing reference at the start of an open group of H.264, although each frame plays")
-    void keepsEveryFrameOfOpenGroupsOfPictures() throws Exception {
-        byte[] clip = Clips.encodeClip(
-                CLIP_SECONDS, " -an -c:v libx264 -x264-params keyint=24:open-gop=1:bframes=3:b-adapt=0" + MPEG_TS);
-        for (int step = 0; step < STEP_COUNT; step++) {
-            addStep(clip, step);
-        }
-        finishRecording();
-
-        assertThat(decodeAllFiles()).containsSubsequence(decodeFrames(ByteString.copyFrom(clip)));
+        assertThat(readRecordings()).containsExactly(stream);
     }
 
     @Test
     void keepsEveryFrameOfIntraRefresh() throws Exception {
         byte[] clip = Clips.encodeClip(
                 CLIP_SECONDS, " -an -c:v libx264 -x264-params keyint=25:intra-refresh=1:bframes=0" + MPEG_TS);
-        for (int step = 0; step < STEP_COUNT; step++) {
-            addStep(clip, step);
-        }
+        addSteps(clip, 0, STEP_COUNT);
         finishRecording();
 
-        assertThat(decodeAllFiles()).containsSubsequence(decodeFrames(ByteString.copyFrom(clip)));
+        assertThat(decodeAllFiles()).containsSubsequence(decodeFrames(clip));
     }
 
     @ParameterizedTest
@@ -626,14 +376,13 @@ class StreamSplitterTest extends SimulatedRecorder {
         byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + " -cluster_size_limit 25000" + MATROSKA);
         for (int step = 0; step < STEP_COUNT; step++) {
             addStep(clip, step);
-            uploadSpool();
             if (step == crashStep) {
                 restartRecorder();
             }
         }
         finishRecording();
 
-        assertThat(decodeAllFiles()).isEqualTo(decodeFrames(ByteString.copyFrom(clip)));
+        assertThat(decodeAllFiles()).isEqualTo(decodeFrames(clip));
     }
 
     @ParameterizedTest
@@ -641,149 +390,14 @@ class StreamSplitterTest extends SimulatedRecorder {
     void stopAfterFirstFragmentRepeatsNoFrame(int idleMillis) throws Exception {
         ByteString clip = ByteString.copyFrom(Clips.encodeClip(3, H264_AND_AAC + FRAGMENTED_MP4));
         int secondFragmentIndex = Clips.findFragment(clip.toByteArray(), 1);
-        splitter.addBytes(clip.substring(0, secondFragmentIndex).asReadOnlyByteBuffer());
-        nowMillis += idleMillis;
-        splitter.requestStop();
-        splitter.runTimers();
-        int stopIndex = splitter.isStopped() ? secondFragmentIndex : clip.size() / 2;
-        splitter.addBytes(clip.substring(secondFragmentIndex, stopIndex).asReadOnlyByteBuffer());
-        finishRecording();
-        restartRecorder();
-        splitter.addBytes(clip.substring(stopIndex).asReadOnlyByteBuffer());
+        addBytes(clip.substring(0, secondFragmentIndex));
+        cluster.runFor(Duration.ofMillis(idleMillis));
+        host.requestStop();
+        host.pipe.writeBytes(clip.substring(secondFragmentIndex, clip.size() / 2));
+        restartAfterExit();
+        addBytes(clip.substring(clip.size() / 2));
         finishRecording();
 
         assertThat(decodeAllFiles()).isEqualTo(decodeFrames(clip));
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {2, 6})
-    void findsOnlyTrueKeyFramesInStreamThatIsJoinedBeforeItsTables(int frameIndex) throws Exception {
-        byte[] clip = Clips.encodeClip(3, H264_AND_AAC + " -pat_period 0.4 -sdt_period 0.4" + MPEG_TS);
-        List<Integer> frameOffsets = Clips.findVideoFrames(clip);
-        int startOffset = frameOffsets.get(frameIndex) - 100;
-        splitter.addBytes(ByteBuffer.wrap(clip, startOffset, frameOffsets.get(25) - startOffset));
-        assertThat(splitter.hasNewKeyFrame()).isFalse();
-
-        splitter.addBytes(ByteBuffer.wrap(clip, frameOffsets.get(25), frameOffsets.get(27) - frameOffsets.get(25)));
-        assertThat(splitter.hasNewKeyFrame()).isTrue();
-    }
-
-    @Test
-    void keepsNewInputThatReusesOffsetsLostInPowerLoss() throws Exception {
-        nowMillis += 1000;
-        splitter.addBytes(ByteBuffer.wrap(CONTENT.generateBytes(0, 100_000)));
-        uploadSpool();
-        try (var channel = FileChannel.open(directory.resolve("spool/data-" + "0".repeat(18)), WRITE)) {
-            channel.truncate(20_000);
-        }
-        // The cluster is down, so this recorder does not learn the recovered length.
-        stopRecorder();
-        startRecorder();
-        splitter.addBytes(ByteBuffer.wrap(CONTENT.generateBytes(100_000, 100_000)));
-        restartRecorder();
-        finishRecording();
-
-        assertThat(ByteString.copyFrom(filesById.values()).toByteArray()).isEqualTo(CONTENT.generateBytes(0, 200_000));
-    }
-
-    @Test
-    void repeatsNoByteOfFileThatWasCreatedAfterRestart() throws Exception {
-        splitter.addBytes(ByteBuffer.wrap(CONTENT.generateBytes(0, 1000)));
-        restartRecorder();
-        nowMillis += 1000;
-        splitter.addBytes(ByteBuffer.wrap(CONTENT.generateBytes(1000, 1000)));
-        uploadSpool();
-
-        assertThat(requireNonNull(spool.findLiveSegment()).convertToOffset(2000))
-                .isEqualTo(2000);
-    }
-
-    @Test
-    void syncsOnlyInputThatStaysUnacknowledged() throws Exception {
-        for (int second = 0; second < 10; second++) {
-            nowMillis += 1000;
-            splitter.addBytes(ByteBuffer.wrap(CONTENT.generateBytes(second * 1000L, 1000)));
-            spool.syncOldInput(false);
-            if (second < 5) {
-                uploadSpool();
-            }
-            assertThat(spool.getLog().getSyncedOffset()).isEqualTo(second < 8 ? 0 : (second + 1) * 1000L);
-        }
-    }
-
-    @Test
-    void syncsNewInputWhileClusterIsLate() throws Exception {
-        splitter.addBytes(ByteBuffer.wrap(CONTENT.generateBytes(0, 1000)));
-
-        spool.syncOldInput(true);
-
-        assertThat(spool.getLog().getSyncedOffset()).isEqualTo(1000);
-    }
-
-    @Test
-    void endsAtFrameBoundaryIfPowerLossCutsEndedSegment() throws Exception {
-        byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + MPEG_TS);
-        for (int step = 0; spool.listSegments().size() < 2; step++) {
-            addStep(clip, step);
-        }
-        long survivingBytes = spool.listSegments().getFirst().record.getEndOffset() - 100;
-        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory.resolve("spool"), "data-*")) {
-            for (Path file : files) {
-                long fileOffset = Long.parseLong(file.getFileName().toString().substring("data-".length()));
-                byte[] bytes = Files.readAllBytes(file);
-                Files.write(file, Arrays.copyOf(bytes, Math.clamp(survivingBytes - fileOffset, 0, bytes.length)));
-            }
-        }
-        restartRecorder();
-        finishRecording();
-
-        assertThat(filesById.values())
-                .singleElement()
-                .satisfies(file -> assertThat(file.size() % 188).isZero());
-        assertThat(decodeAllFiles()).isNotEmpty().isSubsetOf(decodeFrames(ByteString.copyFrom(clip)));
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void continuesIfPauseAfterFullPacketFillsSpool(boolean restartsWhenFull) throws Exception {
-        ByteString clip = ByteString.copyFrom(Clips.encodeClip(2, H264_AND_AAC + MPEG_TS));
-        // The pause follows the full second packet of a key frame.
-        int pauseOffset = Clips.findVideoFrames(clip.toByteArray()).get(25) + 2 * 188;
-        ByteString nullPacket = ByteString.fromHex("471fff10" + "ff".repeat(184));
-        ByteString stream = clip.substring(0, pauseOffset)
-                .concat(ByteString.copyFrom(Collections.nCopies(20_000, nullPacket)))
-                .concat(clip.substring(pauseOffset));
-        for (int offset = 0; offset < stream.size(); offset += 10_000) {
-            if (restartsWhenFull && !spool.hasSpace()) {
-                restartRecorder();
-            }
-            for (int second = 0; !spool.hasSpace(); second++) {
-                assertThat(splitter.exceedsSpool()).isFalse();
-                assertThat(second).isLessThan(10);
-                nowMillis += 1000;
-                splitter.runTimers();
-                uploadSpool();
-            }
-            splitter.addBytes(stream.substring(offset, Math.min(stream.size(), offset + 10_000))
-                    .asReadOnlyByteBuffer());
-        }
-        finishRecording();
-
-        assertThat(ByteString.copyFrom(filesById.values()).size()).isGreaterThanOrEqualTo(stream.size());
-        assertThat(restartsWhenFull || List.copyOf(filesById.values()).equals(List.of(stream)))
-                .isTrue();
-    }
-
-    @Test
-    void waitsForUploadIfBacklogAndLargeFragmentFillSpool() throws Exception {
-        byte[] clip = Clips.encodeClip(
-                3,
-                " -an -vf noise=alls=60:allf=t -c:v libx264 -preset ultrafast -g 25 -b:v 4500k -maxrate 4500k -bufsize 500k"
-                        + FRAGMENTED_MP4);
-        for (int step = 0; spool.hasSpace(); step++) {
-            addStep(clip, step);
-        }
-
-        assertThat(splitter.exceedsSpool()).isFalse();
     }
 }

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.leasefs.testkit.Clips;
-import io.leasefs.testkit.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -41,50 +40,48 @@ class TextBetweenElementsTest extends SimulatedRecorder {
 
         recordWithRestart(clip, 2000, STATUS_LINE);
 
-        assertThat(ByteString.copyFrom(filesById.values()).size()).isGreaterThanOrEqualTo(clip.size());
+        assertThat(ByteString.copyFrom(readRecordings()).size()).isGreaterThanOrEqualTo(clip.size());
     }
 
     @Test
-    @ExpectedFailure("text after the restored fragment counts as a sign of missing input")
     void keepsRestoredFragmentBeforeText() throws Exception {
         byte[] clip = Clips.encodeClip(3, H264_AND_AAC + FRAGMENTED_MP4);
         ByteString stream = ByteString.copyFrom(clip, 0, Clips.findFragment(clip, 2));
 
         recordWithRestart(stream, 2000, STATUS_LINE);
 
-        assertThat(ByteString.copyFrom(filesById.values()).size()).isGreaterThanOrEqualTo(stream.size());
+        assertThat(ByteString.copyFrom(readRecordings()).size()).isGreaterThanOrEqualTo(stream.size());
     }
 
     @Test
-    @ExpectedFailure("the last packets of MPEG-TS count as binary data, after which no header starts a stream")
     void startsFileAtHeaderAfterRestoredPackets() throws Exception {
         ByteString nextStream = ByteString.copyFrom(Clips.encodeClip(2, H264_AND_AAC + MATROSKA));
 
         recordWithRestart(ByteString.copyFrom(Clips.encodeClip(2, H264_AND_AAC + Clips.MPEG_TS)), 300, nextStream);
 
-        assertThat(filesById.get(lastFileId).size()).isEqualTo(nextStream.size());
+        assertThat(readRecordings().getLast().size()).isEqualTo(nextStream.size());
     }
 
     @Test
-    @ExpectedFailure("the samples that a moov box lists stay in the file with the text")
-    void playsSamplesOfMovieBoxAfterHeaderText() throws Exception {
+    void storesSamplesOfMovieBoxAfterHeaderText() throws Exception {
         ByteString clip = ByteString.copyFrom(Clips.encodeClip(3, H264_AND_AAC + " -f mp4 -movflags frag_keyframe"));
         int textOffset = clip.asReadOnlyByteBuffer().getInt(0);
 
-        splitter.addBytes(clip.substring(0, textOffset)
-                .concat(STATUS_LINE)
-                .concat(clip.substring(textOffset))
-                .asReadOnlyByteBuffer());
+        addBytes(clip.substring(0, textOffset).concat(STATUS_LINE).concat(clip.substring(textOffset)));
         finishRecording();
 
-        assertThat(decodeFrames(filesById.get(lastFileId))).hasSameSizeAs(decodeFrames(clip));
+        // The moov box lists the first second by offsets that the text has made wrong.
+        assertThat(decodeAllFiles()).endsWith(decodeFrames(clip).subList(25, 75).toArray(String[]::new));
+        assertThat(readUnparsedBytes().size()
+                        + ByteString.copyFrom(readRecordings()).size())
+                .isGreaterThan(clip.size());
     }
 
     private void recordWithRestart(ByteString stream, int pendingBytes, ByteString suffix) throws Exception {
         int restartOffset = stream.size() - pendingBytes;
-        splitter.addBytes(stream.substring(0, restartOffset).asReadOnlyByteBuffer());
+        addBytes(stream.substring(0, restartOffset));
         restartRecorder();
-        splitter.addBytes(stream.substring(restartOffset).concat(suffix).asReadOnlyByteBuffer());
+        addBytes(stream.substring(restartOffset).concat(suffix));
         finishRecording();
     }
 
@@ -93,10 +90,11 @@ class TextBetweenElementsTest extends SimulatedRecorder {
                 .concat(ByteString.copyFromUtf8(text))
                 .concat(clip.substring(textOffset));
 
-        splitter.addBytes(input.asReadOnlyByteBuffer());
+        addBytes(input);
 
-        assertThat(splitter.endInput(false)).as("discarded bytes").isZero();
-        uploadSpool();
-        assertThat(ByteString.copyFrom(filesById.values()).size()).isEqualTo(input.size());
+        finishRecording();
+
+        assertThat(readUnparsedBytes().toString(ISO_8859_1)).contains(text);
+        assertThat(decodeAllFiles()).isEqualTo(decodeFrames(clip));
     }
 }

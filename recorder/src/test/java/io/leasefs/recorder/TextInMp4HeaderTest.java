@@ -46,16 +46,16 @@ class TextInMp4HeaderTest extends SimulatedRecorder {
 
         // The first read ends inside the header of the first moof box.
         int firstBytes = prefix.size() + 5;
-        splitter.addBytes(input.substring(0, firstBytes).asReadOnlyByteBuffer());
-        uploadSpool();
+        addBytes(input.substring(0, firstBytes));
         if (isRestarted) {
             restartRecorder();
         }
-        splitter.addBytes(input.substring(firstBytes).asReadOnlyByteBuffer());
+        addBytes(input.substring(firstBytes));
         finishRecording();
 
-        List<ByteString> files = List.copyOf(filesById.values());
-        assertThat(ByteString.copyFrom(files.subList(0, files.size() - 1))).isEqualTo(prefix);
+        List<ByteString> files = List.copyOf(readRecordings());
+        assertThat(ByteString.copyFrom(files.subList(0, files.size() - 1)).concat(readUnparsedBytes()))
+                .isEqualTo(prefix);
         assertThat(files.getLast().size()).isEqualTo(clip.size());
         assertThat(decodeFrames(files.getLast())).isEqualTo(decodeFrames(clip));
     }

@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.leasefs.recorder.split.FileNames;
 import io.leasefs.testkit.Clips;
 import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
@@ -18,13 +19,13 @@ class TruncatedMp4HeaderTest extends SimulatedRecorder {
     private static final int OFFSET_INSIDE_MOOV = 446;
 
     @Test
-    void discardsPartialMoovAtEndOfInput() throws Exception {
+    void separatesPartialMoovAtEndOfInput() throws Exception {
         checkEndOfInput(encodeMp4(), OFFSET_INSIDE_MOOV);
     }
 
     @ParameterizedTest
     @ValueSource(ints = {-4, 0, 4})
-    void discardsFileTypeWithoutMoovAtEndOfInput(int distanceFromFileTypeEnd) throws Exception {
+    void separatesFileTypeWithoutMoovAtEndOfInput(int distanceFromFileTypeEnd) throws Exception {
         byte[] clip = encodeMp4();
         checkEndOfInput(clip, ByteBuffer.wrap(clip).getInt() + distanceFromFileTypeEnd);
     }
@@ -37,28 +38,30 @@ class TruncatedMp4HeaderTest extends SimulatedRecorder {
         file.putInt(16, 200).put(20, "mdat".getBytes(US_ASCII));
         file.putInt(216, 200).put(220, "moov".getBytes(US_ASCII));
         file.limit(file.capacity() - missingByteCount);
-        splitter.addBytes(file.duplicate());
+        host.names = new FileNames(NAMES.pattern(), 0);
+        restartRecorder();
+        addBytes(file.duplicate());
         finishRecording();
 
-        assertThat(filesById.values()).containsExactly(ByteString.copyFrom(file));
+        assertThat(readRecordings()).containsExactly(ByteString.copyFrom(file));
     }
 
     @Test
-    void discardsPartialFirstFragmentAtEndOfInput() throws Exception {
+    void separatesPartialFirstFragmentAtEndOfInput() throws Exception {
         byte[] clip = encodeMp4();
         checkEndOfInput(clip, Clips.findFragment(clip, 1) - 1);
     }
 
     @Test
-    void discardsPartialMoovAtEncoderRestart() throws Exception {
+    void separatesPartialMoovAtEncoderRestart() throws Exception {
         byte[] clip = encodeMp4();
-        splitter.addBytes(ByteBuffer.wrap(clip, 0, OFFSET_INSIDE_MOOV));
+        addBytes(ByteBuffer.wrap(clip, 0, OFFSET_INSIDE_MOOV));
         checkOnlyNextClipIsStored(clip);
     }
 
     @Test
-    void discardsPartialMoovIfMpegTsFollowsCrash() throws Exception {
-        splitter.addBytes(ByteBuffer.wrap(encodeMp4(), 0, OFFSET_INSIDE_MOOV));
+    void separatesPartialMoovIfMpegTsFollowsCrash() throws Exception {
+        addBytes(ByteBuffer.wrap(encodeMp4(), 0, OFFSET_INSIDE_MOOV));
         restartRecorder();
         checkOnlyNextClipIsStored(Clips.encodeClip(3, H264_AND_AAC + MPEG_TS));
     }
@@ -68,18 +71,18 @@ class TruncatedMp4HeaderTest extends SimulatedRecorder {
     }
 
     private void checkEndOfInput(byte[] clip, int byteCount) throws Exception {
-        splitter.addBytes(ByteBuffer.wrap(clip, 0, byteCount));
-        long discardedBytes = splitter.endInput(false);
-        uploadSpool();
+        addBytes(ByteBuffer.wrap(clip, 0, byteCount));
+        assertThat(host.endInput()).contains(".unparsed");
 
-        assertThat(filesById.values().stream().map(ByteString::size)).isEmpty();
-        assertThat(discardedBytes).isEqualTo(byteCount);
+        assertThat(readRecordings().stream().map(ByteString::size)).isEmpty();
+        assertThat(readUnparsedBytes()).isEqualTo(ByteString.copyFrom(clip, 0, byteCount));
     }
 
     private void checkOnlyNextClipIsStored(byte[] nextClip) throws Exception {
-        splitter.addBytes(ByteBuffer.wrap(nextClip));
+        addBytes(ByteBuffer.wrap(nextClip));
         finishRecording();
 
-        assertThat(filesById.values().stream().map(ByteString::size)).containsExactly(nextClip.length);
+        assertThat(readRecordings().stream().map(ByteString::size)).containsExactly(nextClip.length);
+        assertThat(readUnparsedBytes()).hasSize(OFFSET_INSIDE_MOOV);
     }
 }

@@ -3,6 +3,7 @@ package io.leasefs.benchmarks.video;
 import io.leasefs.benchmarks.video.NumberedVideo.DecodedFile;
 import io.leasefs.client.FileStatus;
 import io.leasefs.client.LeaseFsClient;
+import io.leasefs.recorder.split.FileNames;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -14,11 +15,14 @@ public record FrameCount(
         int expectedFrames, int lostFrames, int duplicatedFrames, int fileCount, int unplayableFileCount) {
     public static final FrameCount ZERO = new FrameCount(0, 0, 0, 0, 0);
 
-    /** Decodes each file in {@code directory} by itself. */
+    /** Decodes each recording in {@code directory} by itself. */
     public static FrameCount countFrames(LeaseFsClient client, String directory, int expectedFrames)
             throws IOException {
         var files = new ArrayList<DecodedFile>();
         for (FileStatus file : client.listDirectory(directory)) {
+            if (file.path().endsWith(FileNames.UNPARSED_SUFFIX)) {
+                continue;
+            }
             try (InputStream content = client.openFile(file.path())) {
                 files.add(NumberedVideo.decodeFile(content));
             }

@@ -1,35 +1,41 @@
 package io.leasefs.cli.record;
 
+import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
 import io.leasefs.cli.common.DetachedOutputStream;
 import io.leasefs.cli.common.Subcommand;
+import io.leasefs.client.AsyncClient;
 import io.leasefs.client.ClientConfig;
-import io.leasefs.client.CreateOptions;
-import io.leasefs.client.FeedMembership;
+import io.leasefs.client.FeedNames;
 import io.leasefs.client.LeaseFsClient;
-import io.leasefs.client.LeaseFsOutputStream;
+import io.leasefs.media.scan.InputFormat;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.AlreadyExistsException;
+import io.leasefs.protocol.error.ErrorMessages;
 import io.leasefs.protocol.error.LeaseHeldException;
-import io.leasefs.protocol.error.NotFoundException;
-import io.leasefs.recorder.FileNames;
-import io.leasefs.recorder.FlushSchedule;
-import io.leasefs.recorder.SpoolDirectory;
-import io.leasefs.recorder.SpooledFeed;
-import io.leasefs.recorder.SpooledFeed.Role;
-import io.leasefs.recorder.SpoolingRecorder;
-import java.io.FileDescriptor;
-import java.io.FileInputStream;
+import io.leasefs.protocol.transport.EventLoopPool;
+import io.leasefs.recorder.FeedRecorder;
+import io.leasefs.recorder.RecorderListener;
+import io.leasefs.recorder.RecorderSettings;
+import io.leasefs.recorder.RecorderSettings.Role;
+import io.leasefs.recorder.runtime.Notice;
+import io.leasefs.recorder.split.FileNames;
+import io.leasefs.recorder.spool.MemoryStorage;
+import io.leasefs.recorder.spool.SpoolDirectory;
+import io.leasefs.recorder.spool.SpoolStorage;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -38,12 +44,19 @@ import picocli.CommandLine.Parameters;
         name = "record",
         description = {
             "Record stdin, and print the acknowledged length after each flush.",
-            "The end of input or SIGTERM closes the file with everything that was read, except that SIGTERM or a truncated pipe discards a partial frame or fragment of MPEG-TS, fragmented MP4 or Matroska. A second signal exits at once.",
+            "The end of input or SIGTERM closes the file. Input that belongs in no playable file, such as a partial frame of MPEG-TS, fragmented MP4 or Matroska, goes to a .unparsed file beside it. A second signal exits at once.",
             "With --segment-time or --spool-directory, the input passes through a spool on local disk, which carries the recording through an outage and through a restart."
         })
 public final class RecordCommand extends Subcommand {
     private static final long DEFAULT_SPOOL_BYTES = 4L << 30;
     private static final long MIN_SPOOL_BYTES = 1 << 20;
+    private static final Duration DEFAULT_FLUSH_INTERVAL = Duration.ofSeconds(1);
+
+    /** The spool holds the backlog, so the client's buffer can be small. */
+    private static final long SPOOLED_STREAM_BUFFER_BYTES = 2 << 20;
+
+    /** The lease outlasts an outage of the whole cluster, so waiting keeps a spooled recording in its file. */
+    private static final Duration SPOOLED_TIMEOUT = Duration.ofMinutes(10);
 
     @Parameters(
             paramLabel = "PATH",
@@ -54,8 +67,25 @@ public final class RecordCommand extends Subcommand {
     @Option(names = "--append", description = "Continue an existing, closed file.")
     boolean shouldAppend;
 
-    @Option(names = "--take-over", description = "Fence the recorder that is writing PATH, and continue its recording.")
+    @Option(
+            names = "--take-over",
+            description =
+                    "Once the input has a key frame, fence the recorder that is writing PATH, and continue its recording.")
     boolean shouldTakeOver;
+
+    @Option(
+            names = "--format",
+            paramLabel = "FORMAT",
+            description =
+                    "The format of the input: auto (default), mpegts, mp4, matroska, or raw for data that is stored"
+                            + " unchanged and may be cut at any byte.")
+    InputFormat format = InputFormat.AUTO;
+
+    @Option(
+            names = "--feed",
+            paramLabel = "NAME",
+            description = "The name under which the cluster monitors this recording (default: PATH).")
+    Optional<String> feedName = Optional.empty();
 
     @Option(
             names = "--flush-interval",
@@ -109,22 +139,37 @@ public final class RecordCommand extends Subcommand {
     protected void runCommand() throws IOException {
         validateOptions();
         DetachedOutputStream.detachStandardError();
-        if (isSpooled()) {
-            FileNames names = parseFileNames();
-            recordWithSpool(loadClientConfig(), names);
-        } else {
-            try (LeaseFsClient client = LeaseFsClient.connect(loadClientConfig())) {
-                recordDirectly(client);
+        FileNames names = parseOption(() -> segmentTime
+                .map(time -> FileNames.createSeries(path.toString(), time))
+                .orElseGet(() -> new FileNames(path.toString(), 0)));
+        String feed = parseOption(() -> feedName.map(FeedNames::parseName).orElse(path.toString()));
+        ClientConfig config = loadClientConfig();
+        var settings = new RecorderSettings(
+                config.clusterId(),
+                names,
+                feed,
+                shouldDrain ? Role.DRAIN : shouldTakeOver ? Role.STANDBY : Role.RECORD,
+                format,
+                isSpooled(),
+                shouldAppend,
+                isSpooled()
+                        ? spoolBytes.orElse(DEFAULT_SPOOL_BYTES)
+                        : Math.max(MIN_SPOOL_BYTES, config.streamBufferBytes()),
+                flushInterval.orElse(DEFAULT_FLUSH_INTERVAL),
+                mayFlushBetweenKeyFrames);
+        try {
+            if (flushBytes.isPresent()) {
+                new SizedCopy(settings, flushBytes.get(), this::printLength).copyInput(config);
+            } else {
+                runRecorders(config, settings);
             }
+        } catch (CompletionException error) {
+            throw addRemedy(error);
         }
     }
 
     private boolean isSpooled() {
         return segmentTime.isPresent() || spoolDirectory.isPresent();
-    }
-
-    private Duration getFlushInterval() {
-        return flushInterval.orElse(FlushSchedule.DEFAULT_INTERVAL);
     }
 
     private void validateOptions() {
@@ -140,6 +185,9 @@ public final class RecordCommand extends Subcommand {
                 isSpooled() || (spoolBytes.isEmpty() && !shouldDrain),
                 "--spool-size and --drain need --segment-time or --spool-directory");
         checkUsage(spoolBytes.orElse(MIN_SPOOL_BYTES) >= MIN_SPOOL_BYTES, "--spool-size must be at least 1MiB");
+        checkUsage(
+                flushBytes.isEmpty() || format == InputFormat.AUTO || format == InputFormat.RAW,
+                "--flush-bytes does not parse the input, so it cannot be combined with a container in --format");
         checkUsage(!(shouldDrain && shouldTakeOver), "--drain and --take-over are mutually exclusive");
     }
 
@@ -149,113 +197,100 @@ public final class RecordCommand extends Subcommand {
         }
     }
 
-    private FileNames parseFileNames() {
+    private <T> T parseOption(Supplier<T> parser) {
         try {
-            return segmentTime
-                    .map(time -> FileNames.createSeries(path.toString(), time))
-                    .orElseGet(() -> new FileNames(path.toString(), 0));
+            return parser.get();
         } catch (IllegalArgumentException error) {
             throw createUsageError(String.valueOf(error.getMessage()));
         }
     }
 
-    private void recordDirectly(LeaseFsClient client) throws IOException {
-        var recorder = new Recorder(openStdin(), stdout);
-        TerminationSignals.installHandlers(path.toString(), recorder::closeInput);
-        LeaseFsOutputStream output = openOutput(client);
-        // Creates the first chunks now, so that the first flush needs no leader. If this fails, that flush fails too
-        // and reports the error.
-        output.reserveChunksAsync();
-        var feed = new FeedMembership(client, path.toString(), output.getFileId());
-        if (!isStdinRegularFile()) {
-            feed.joinFeed();
-        }
-        if (flushBytes.isPresent()) {
-            recorder.recordBySize(output, flushBytes.get());
-        } else {
-            recorder.recordByTime(output, getFlushInterval(), isStdinRegularFile(), feed);
+    private void runRecorders(ClientConfig config, RecorderSettings settings) throws IOException {
+        var input = new StandardInput(isSpooled());
+        var pendingClient = new CompletableFuture<AsyncClient>();
+        var stopRequest = new CompletableFuture<Boolean>();
+        var results = new ArrayList<CompletableFuture<?>>();
+        Executor diskExecutor = Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().daemon().name("spool-sync").factory());
+        try (Closer closer = Closer.create();
+                var printer = new AcknowledgementPrinter(this::printLength);
+                var loops = new EventLoopPool("recorder", 1)) {
+            List<? extends SpoolStorage> storages = openStorages(config);
+            storages.forEach(closer::register);
+            TerminationSignals.installHandlers(path.toString(), () -> stopRequest.complete(true));
+            for (SpoolStorage storage : storages) {
+                // Two recorders of one feed on one machine, as during a takeover, leave two default spools.
+                boolean isNewest = results.isEmpty();
+                var recorder = new FeedRecorder(
+                        loops.getLoops().getFirst(),
+                        diskExecutor,
+                        storage,
+                        input,
+                        isNewest ? settings : settings.withRole(Role.FINAL_DRAIN),
+                        new SecureRandom().nextLong() | 1,
+                        new ConsoleListener(isNewest ? printer::printLength : _ -> {}));
+                results.add(recorder.startRecording(pendingClient));
+                stopRequest.thenRun(recorder::requestStop);
+            }
+            // The client takes most of the start-up time, so the input is read meanwhile.
+            LeaseFsClient client = LeaseFsClient.connect(
+                    isSpooled()
+                            ? config.withStreamBufferBytes(SPOOLED_STREAM_BUFFER_BYTES)
+                                    .withOperationTimeout(SPOOLED_TIMEOUT)
+                                    .withFlushTimeout(SPOOLED_TIMEOUT)
+                            : config);
+            pendingClient.complete(client.getAsyncClient());
+            if (!isSpooled()) {
+                closer.register(client);
+            }
+            results.forEach(CompletableFuture::join);
+            // Not after a failure with a spool: in an outage a close waits for seconds, which would delay a restart.
+            client.close();
         }
     }
 
-    private LeaseFsOutputStream openOutput(LeaseFsClient client) throws IOException {
-        try {
-            LeaseFsOutputStream existingFile = shouldTakeOver ? takeOverExistingFile(client) : null;
-            if (existingFile != null) {
-                return existingFile;
-            }
-            if (shouldAppend) {
-                return client.appendFile(path.toString());
-            }
-            return client.createFile(path.toString(), CreateOptions.DEFAULT.withCreateParents(true));
-        } catch (AlreadyExistsException error) {
-            throw new IOException(error.getMessage() + "; --append continues a file", error);
-        } catch (LeaseHeldException error) {
-            throw new IOException(
-                    error.getMessage() + "; --take-over or 'leasefs recover-lease' fences its writer", error);
+    /** Returns the storage that gets the input, and then those that are only drained. */
+    private List<? extends SpoolStorage> openStorages(ClientConfig config) throws IOException {
+        if (!isSpooled()) {
+            return List.of(new MemoryStorage());
         }
-    }
-
-    /**
-     * Returns null if there is no file. It tries to append before it fences the writer, so that a refusal for another
-     * reason, such as a legal hold, leaves the writer alone.
-     */
-    private @Nullable LeaseFsOutputStream takeOverExistingFile(LeaseFsClient client) throws IOException {
-        try {
-            try {
-                return client.appendFile(path.toString());
-            } catch (LeaseHeldException _) {
-                client.recoverLease(path.toString());
-                return client.appendFile(path.toString());
-            }
-        } catch (NotFoundException _) {
-            return null;
-        }
-    }
-
-    private void recordWithSpool(ClientConfig config, FileNames names) throws IOException {
-        var settings = new SpooledFeed.Settings(
-                config,
-                names,
-                spoolBytes.orElse(DEFAULT_SPOOL_BYTES),
-                new FlushSchedule.Settings(getFlushInterval(), mayFlushBetweenKeyFrames),
-                openStdin(),
-                isStdinRegularFile());
-        List<SpoolDirectory> directories = spoolDirectory.isPresent()
+        return spoolDirectory.isPresent()
                 ? List.of(SpoolDirectory.openDirectory(spoolDirectory.get()))
                 : SpoolDirectory.openDefaultDirectories(
                         Path.of(System.getProperty("user.home"), ".leasefs", "spool"),
                         config.clusterId(),
                         path.toString());
-        try (Closer closer = Closer.create();
-                var printer = new AcknowledgementPrinter(length -> Recorder.printAcknowledgement(stdout, length))) {
-            directories.forEach(closer::register);
-            var feed = new SpooledFeed(
-                    directories.getFirst(),
-                    settings,
-                    shouldDrain ? Role.DRAIN : shouldTakeOver ? Role.TAKE_OVER : Role.RECORD);
-            var stopRequest = new CompletableFuture<Boolean>();
-            stopRequest.thenRun(feed::requestStop);
-            TerminationSignals.installHandlers(path.toString(), () -> stopRequest.complete(true));
-            // Two recorders of one feed on one machine, as during a takeover, leave two default spools.
-            Future<Boolean> drains = SpoolingRecorder.startThread("spool-drain", () -> {
-                for (SpoolDirectory directory : directories.subList(1, directories.size())) {
-                    var drain = new SpooledFeed(directory, settings, Role.FINAL_DRAIN);
-                    stopRequest.thenRun(drain::requestStop);
-                    drain.runRecording(_ -> {});
-                }
-                return true;
-            });
-            feed.runRecording(printer::printLength);
-            SpoolingRecorder.getResult(drains);
+    }
+
+    private IOException addRemedy(CompletionException error) {
+        String remedy = switch (Throwables.getRootCause(error)) {
+            case AlreadyExistsException _ -> "; --append continues a file";
+            case LeaseHeldException _ ->
+                isSpooled() ? "; --take-over fences it" : "; --take-over or 'leasefs recover-lease' fences its writer";
+            default -> "";
+        };
+        return remedy.isEmpty() && error.getCause() instanceof IOException cause
+                ? cause
+                : new IOException(ErrorMessages.describeError(error) + remedy, error);
+    }
+
+    private void printLength(long length) {
+        try {
+            stdout.printLine("%d", length);
+        } catch (IOException _) {
+            // The recording goes on without a reader of its acknowledgements.
         }
     }
 
-    /** Closing a channel ends a blocked read without dropping bytes, which System.in cannot do. */
-    private static FileChannel openStdin() {
-        return new FileInputStream(FileDescriptor.in).getChannel();
-    }
+    private record ConsoleListener(LongConsumer lengthPrinter) implements RecorderListener {
+        @Override
+        public void onFlush(long fileLength) {
+            lengthPrinter.accept(fileLength);
+        }
 
-    private static boolean isStdinRegularFile() {
-        return Files.isRegularFile(Path.of("/dev/stdin"));
+        @Override
+        public void onNotice(Notice notice) {
+            System.err.println("leasefs: " + notice.message());
+        }
     }
 }

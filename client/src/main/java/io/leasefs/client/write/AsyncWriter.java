@@ -41,6 +41,11 @@ public final class AsyncWriter {
     /** Flushes, closes the file and returns its length. Repeated calls return the same outcome. */
     public CompletableFuture<Long> close() {
         writer.buffer.close();
+        return getCloseResult();
+    }
+
+    /** Returns the outcome of {@link #close} without closing. It fails as soon as the stream does, also an idle one. */
+    public CompletableFuture<Long> getCloseResult() {
         return writer.closeResult.copy();
     }
 

@@ -36,7 +36,8 @@ class ModuleBoundaryTest {
     private static final Pattern WIRING_NAMES = Pattern.compile("io\\.leasefs\\.("
             + String.join(
                     "|",
-                    "cli|recorder|http|gateway|monitoring|mount",
+                    "cli|http|gateway|monitoring|mount",
+                    "recorder\\.spool\\.SpoolDirectory",
                     "protocol\\.(transport|io|config|credentials|security\\.(Token|Certificates))",
                     "client\\.(ClientConfig|LeaseFsClient|LeaseFsInputStream|BlockingCalls)",
                     "metadata\\.(raft|audit\\.(AuditArchive|AuditFiles|FileAuditLog)|overview\\.GatewayFile|MetadataNode)",

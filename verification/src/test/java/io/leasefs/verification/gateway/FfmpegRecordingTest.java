@@ -118,7 +118,12 @@ class FfmpegRecordingTest extends GatewayTestCase {
             }
             gateway.cluster.nodes().startNode(gateway.node);
         }
-        List<FileStatus> recordings = gateway.cluster.client().listDirectory(path);
+        String unparsedPath = path + "/recorder-TERM.unparsed";
+        assertThat(gateway.readFile(unparsedPath))
+                .isEqualTo(Arrays.copyOfRange(clip.bytes, clip.boundary, clip.bytes.length));
+        List<FileStatus> recordings = gateway.cluster.client().listDirectory(path).stream()
+                .filter(file -> !file.path().equals(unparsedPath))
+                .toList();
         assertThat(recordings).hasSize(5);
         for (FileStatus recording : recordings) {
             if (recording.path().endsWith("KILL")) {
@@ -134,7 +139,9 @@ class FfmpegRecordingTest extends GatewayTestCase {
         var clip = new CutClip(format);
         CommandResult result = recordFromPipe(clip.bytes);
         assertThat(result.exitCode()).isOne();
-        assertThat(result.stderr()).contains("stdin ended inside", "discarded " + (clip.bytes.length - clip.boundary));
+        assertThat(result.stderr()).contains("stdin ended inside");
+        assertThat(gateway.readFile(path + ".unparsed"))
+                .isEqualTo(Arrays.copyOfRange(clip.bytes, clip.boundary, clip.bytes.length));
         clip.assertRecordedAt(path);
     }
 

@@ -31,7 +31,7 @@ class UnspooledTextInMp4HeaderTest {
     private Path directory;
 
     @BeforeAll
-    static void storeStreams() throws Exception {
+    static void storeStreams(@TempDir Path spoolDirectory) throws Exception {
         clip = Clips.encodeClip(CLIP_SECONDS, Clips.H264_AND_AAC + Clips.FRAGMENTED_MP4);
         int fileTypeBytes = ByteBuffer.wrap(clip).getInt();
         input = Bytes.concat(
@@ -42,6 +42,10 @@ class UnspooledTextInMp4HeaderTest {
         gateway.cluster
                 .commands()
                 .runWithInput(input, "record", "/recorded.mp4")
+                .assertFailure("does not play", "--spool-directory");
+        gateway.cluster
+                .commands()
+                .runWithInput(input, "record", "/spooled.mp4", "--spool-directory=" + spoolDirectory)
                 .assertSuccess();
         assertThat(gateway.putFile("/uploaded.mp4", input).statusCode()).isEqualTo(201);
     }
@@ -58,9 +62,8 @@ class UnspooledTextInMp4HeaderTest {
     }
 
     @Test
-    @ExpectedFailure("without a spool, record stores text in an MP4 header unchanged, so the file does not play")
-    void playsRecordedFile() throws Exception {
-        assertThat(decodeFrames(gateway.readFile("/recorded.mp4"))).hasSize(FRAME_COUNT);
+    void playsFileRecordedWithSpool() throws Exception {
+        assertThat(decodeFrames(gateway.readFile("/spooled.mp4"))).hasSize(FRAME_COUNT);
     }
 
     @Test

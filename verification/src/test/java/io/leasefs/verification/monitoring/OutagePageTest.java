@@ -178,7 +178,7 @@ final class OutagePageTest {
 
         crashed.sendSignal("KILL");
         browser.waitForText("#recordings tr", "/lot/camera-1.ts\\s+ended abnormally");
-        commands.runWithInput(new byte[1000], "record", "/lot/camera-2.ts", "--take-over")
+        commands.runWithInput(new byte[1000], "record", "/lot/camera-2.ts", "--take-over", "--format=raw")
                 .assertSuccess();
         replaced.closeInput();
         assertThat(replaced.waitForExit().exitCode()).isOne();
@@ -219,7 +219,7 @@ final class OutagePageTest {
     private void stopFeeds() throws Exception {
         commands.startCommand("record", "/silent.ts");
         RunningCommand crashed = commands.startCommand("record", "/crashed/007.ts");
-        RunningCommand stopped = commands.startCommand("record", "/stopped/%s", "--segment-time=1h");
+        RunningCommand stopped = commands.startCommand("record", "/stopped/%s", "--segment-time=1h", "--format=raw");
         Conditions.waitUntil("the page shows both rates", () -> {
             crashed.writeInput(new byte[1000]);
             stopped.writeInput(new byte[1000]);

@@ -39,6 +39,7 @@ class RecordThroughRestoreTest {
             "record",
             "/gate/%s",
             "--segment-time=10000d",
+            "--format=raw",
             "--config=" + Files.writeString(cluster.nodes().getDirectory().resolve("gate"), config + "\ntoken=" + token)
         };
         String backup = directory.resolve("backup").toString();

@@ -67,7 +67,8 @@ class SpooledRecordCommandTest {
 
     @Test
     void opensNextFileAheadAndLeavesNoEmptyFile() throws Exception {
-        RunningCommand recorder = cluster.commands().startCommand("record", directory + "/%s", "--segment-time=2s");
+        RunningCommand recorder =
+                cluster.commands().startCommand("record", directory + "/%s", "--segment-time=2s", "--format=raw");
         int[] length = {0};
         waitUntil("the third file has bytes and the fourth is open", () -> {
             recorder.writeInput(CONTENT.generateBytes(length[0], 100));
@@ -233,8 +234,8 @@ class SpooledRecordCommandTest {
         server.kill();
         try {
             recorder.closeInput();
-            // The segment leaves the index directly before the close.
-            waitUntil("the index has no segment", () -> readIndexLength() < indexLength);
+            // The file leaves the index directly before the close.
+            waitUntil("the index names no file", () -> readIndexLength() < indexLength);
             recorder.sendSignal("STOP");
         } finally {
             cluster.nodes().startNodes(List.of(server));
@@ -249,12 +250,7 @@ class SpooledRecordCommandTest {
     @Test
     void losesNoByteOfNamedPipeWhenKilledWhileReading() throws Exception {
         Path pipe = spool.resolve("pipe");
-        cluster.commands()
-                .runCommand(new ProcessBuilder("mkfifo", pipe.toString()))
-                .assertSuccess();
-        ProcessBuilder command = cluster.commands()
-                .createProcessBuilder("record", path, "--spool-directory=" + spool)
-                .redirectInput(pipe.toFile());
+        ProcessBuilder command = createCommandOnNamedPipe(pipe);
         int roundBytes = 4_000_000;
         int roundCount = 4;
         RunningCommand recorder;
@@ -392,7 +388,6 @@ class SpooledRecordCommandTest {
                         "--spool-directory=" + spool)
                 .assertSuccess();
         cluster.waitUntilClosed(numberedPath);
-        recorder.writeInput(new byte[1]);
         recorder.waitForExit().assertFailure("lease lost");
         assertRecorded(1500);
     }
@@ -478,7 +473,6 @@ class SpooledRecordCommandTest {
         cluster.commands()
                 .runWithInput(CONTENT.generateBytes(1000, 500), "record", path, "--take-over")
                 .assertSuccess();
-        recorder.writeInput(new byte[1]);
         recorder.waitForExit().assertFailure("lease lost");
         assertRecorded(1500);
     }
@@ -512,7 +506,7 @@ class SpooledRecordCommandTest {
 
     @Test
     void uploadsBacklogOfEveryDefaultSpool() throws Exception {
-        String[] arguments = {"record", directory + "/%s", "--segment-time=1000d", "--take-over"};
+        String[] arguments = {"record", directory + "/%s", "--segment-time=1000d", "--take-over", "--format=raw"};
         LocalNode server = cluster.nodes().getChunkServers().getFirst();
         RunningCommand first = cluster.commands().startCommand(arguments);
         first.writeInput(CONTENT.generateBytes(0, 1000));
@@ -552,7 +546,10 @@ class SpooledRecordCommandTest {
         successor.waitForExit().assertSuccess();
         standby.closeInput();
         standby.waitForExit();
-        assertThat(readFile(listFiles().getLast())).isEqualTo(CONTENT.generateBytes(1000, 600));
+        // The successor has another pipe, so its input starts another file.
+        List<FileStatus> files = listFiles();
+        assertThat(readFile(files.get(files.size() - 2))).isEqualTo(CONTENT.generateBytes(1000, 500));
+        assertThat(readFile(files.getLast())).isEqualTo(CONTENT.generateBytes(1500, 100));
     }
 
     @ParameterizedTest
@@ -596,24 +593,40 @@ class SpooledRecordCommandTest {
     void continuesMp4AfterDrain(@TempDir Path outputDirectory) throws Exception {
         byte[] clip = Clips.encodeClip(4, Clips.H264_AND_AAC + Clips.FRAGMENTED_MP4);
         int crashOffset = Clips.findFragment(clip, 2) + 2000;
-        RunningCommand recorder = startCommand();
-        recorder.writeInput(Arrays.copyOf(clip, crashOffset));
-        recorder.waitForAcknowledgement(Clips.findFragment(clip, 2));
-        waitUntil("the spool has the input", () -> getSpoolBytes("data-") == crashOffset);
-        recorder.sendSignal("KILL");
-        recorder.waitForExit();
-        startCommand("--drain").waitForExit().assertSuccess();
+        Path pipe = outputDirectory.resolve("pipe");
+        ProcessBuilder command = createCommandOnNamedPipe(pipe);
+        RunningCommand successor;
+        try (var output = new RandomAccessFile(pipe.toFile(), "rw")) {
+            var recorder = new RunningCommand(cluster.commands().startProcess(command));
+            output.write(clip, 0, crashOffset);
+            recorder.waitForAcknowledgement(Clips.findFragment(clip, 2));
+            waitUntil("the spool has the input", () -> getSpoolBytes("data-") == crashOffset);
+            recorder.sendSignal("KILL");
+            recorder.waitForExit();
+            startCommand("--drain").waitForExit().assertSuccess();
 
-        RunningCommand successor = startCommand();
-        successor.writeInput(Arrays.copyOfRange(clip, crashOffset, clip.length));
-        successor.closeInput();
+            successor = new RunningCommand(cluster.commands().startProcess(command));
+            output.write(clip, crashOffset, clip.length - crashOffset);
+        }
         successor.waitForExit().assertSuccess();
 
+        assertThat(listFiles())
+                .extracting(FileStatus::getName)
+                .containsExactly("log.bin", "log.bin.unparsed", "log_001.bin");
         var frames = new ArrayList<String>();
-        for (FileStatus file : listFiles()) {
+        for (FileStatus file : List.of(listFiles().getFirst(), listFiles().getLast())) {
             frames.addAll(Clips.decodeFrames("-i " + Files.write(outputDirectory.resolve("file"), readFile(file))));
         }
         assertThat(frames).hasSize(100);
+    }
+
+    private ProcessBuilder createCommandOnNamedPipe(Path pipe) throws Exception {
+        cluster.commands()
+                .runCommand(new ProcessBuilder("mkfifo", pipe.toString()))
+                .assertSuccess();
+        return cluster.commands()
+                .createProcessBuilder("record", path, "--spool-directory=" + spool)
+                .redirectInput(pipe.toFile());
     }
 
     /** Starts a recorder whose stdout and stderr are one full pipe. */

@@ -1,0 +1,120 @@
+package io.leasefs.recorder.split;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Strings;
+import io.leasefs.protocol.config.Units;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
+
+/**
+ * The paths of a recording's files.
+ *
+ * @param pattern a strftime pattern, or a plain path if there is no segment time
+ * @param segmentMillis 0 if the recording does not roll over
+ */
+public record FileNames(String pattern, long segmentMillis) {
+    /** Ends the name of a file that holds the input which belongs in no playable file. */
+    public static final String UNPARSED_SUFFIX = ".unparsed";
+
+    private static final Pattern EXTENSION = Pattern.compile("[^/]\\.(\\p{Alnum}+)$");
+    private static final Set<String> MEDIA_EXTENSIONS =
+            Set.of("ts m2ts mts m2t mp4 m4v m4a m4s mov ismv cmfv cmfa mkv mka webm".split(" ", -1));
+    private static final Pattern CONVERSION = Pattern.compile("%(.?)");
+    private static final Map<String, String> FORMATS_BY_CONVERSION = Map.ofEntries(
+            Map.entry("Y", "uuuu"),
+            Map.entry("y", "uu"),
+            Map.entry("m", "MM"),
+            Map.entry("b", "MMM"),
+            Map.entry("d", "dd"),
+            Map.entry("j", "DDD"),
+            Map.entry("a", "EEE"),
+            Map.entry("H", "HH"),
+            Map.entry("M", "mm"),
+            Map.entry("S", "ss"),
+            Map.entry("F", "uuuu-MM-dd"),
+            Map.entry("T", "HH:mm:ss"),
+            Map.entry("R", "HH:mm"),
+            Map.entry("z", "xx"),
+            Map.entry("Z", "'UTC'"),
+            Map.entry("%", "'%'"));
+
+    /** Throws an {@link IllegalArgumentException} if the pattern is invalid, or gives consecutive files the same name. */
+    public static FileNames createSeries(String pattern, Duration segmentTime) {
+        checkArgument(segmentTime.toSeconds() >= 1, "--segment-time must be at least 1s");
+        var names = new FileNames(pattern, segmentTime.toMillis());
+        checkArgument(
+                LongStream.range(0, 4)
+                        .map(index -> index * names.segmentMillis)
+                        .noneMatch(period ->
+                                names.formatPath(period, 0).equals(names.formatPath(period + names.segmentMillis, 0))),
+                "%s gives the same name to files that are %s apart; add %s, %s or %s",
+                pattern,
+                Units.formatDuration(segmentTime),
+                "%H",
+                "%M",
+                "%S");
+        return names;
+    }
+
+    public boolean isSeries() {
+        return segmentMillis > 0;
+    }
+
+    /** Returns whether the extension is that of MPEG-TS, MP4 or Matroska. */
+    boolean hasMediaExtension() {
+        return findExtension().filter(MEDIA_EXTENSIONS::contains).isPresent();
+    }
+
+    /** Returns whether there is another extension, such as {@code .log} or {@code .tar}. */
+    boolean hasDataExtension() {
+        return findExtension().isPresent() && !hasMediaExtension();
+    }
+
+    /** Returns the last multiple of the segment time at {@code timeMillis}. */
+    public long getPeriod(long timeMillis) {
+        return isSeries() ? timeMillis - Math.floorMod(timeMillis, segmentMillis) : 0;
+    }
+
+    /** The later files of a period have their {@code index} before the extension, so that names sort in order. */
+    public String formatPath(long periodMillis, int index) {
+        String path = isSeries() ? expandPattern(Instant.ofEpochMilli(periodMillis)) : pattern;
+        if (index == 0) {
+            return path;
+        }
+        int extensionIndex = path.lastIndexOf('.') > path.lastIndexOf('/') + 1 ? path.lastIndexOf('.') : path.length();
+        return path.substring(0, extensionIndex) + "_" + Strings.padStart(Integer.toString(index), 3, '0')
+                + path.substring(extensionIndex);
+    }
+
+    private Optional<String> findExtension() {
+        return EXTENSION
+                .matcher(pattern)
+                .results()
+                .findAny()
+                .map(match -> match.group(1).toLowerCase(Locale.ROOT));
+    }
+
+    private String expandPattern(Instant time) {
+        return CONVERSION.matcher(pattern).replaceAll(match -> {
+            if (match.group(1).equals("s")) {
+                return Long.toString(time.getEpochSecond());
+            }
+            String format = FORMATS_BY_CONVERSION.get(match.group(1));
+            if (format == null) {
+                throw new IllegalArgumentException(pattern + " has the unknown conversion " + match.group());
+            }
+            return Matcher.quoteReplacement(
+                    DateTimeFormatter.ofPattern(format, Locale.ENGLISH).format(time.atOffset(ZoneOffset.UTC)));
+        });
+    }
+}

@@ -1,0 +1,64 @@
+package io.leasefs.recorder.upload;
+
+import io.leasefs.client.FeedClient;
+import io.leasefs.client.runtime.Failures;
+import io.leasefs.client.write.AsyncWriter;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.recorder.split.FileNames;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Creates files under the first unused names of their period. */
+final class FileOpener {
+    /** @param index the number in the suffix of the file's name, or 0 */
+    record IndexedFile(OpenFile file, long periodMillis, int index) {}
+
+    private static final int MAX_INDEX_GAP = 3;
+
+    private final FeedClient feeds;
+    private final FileNames names;
+    private final String suffix;
+    private final Function<String, CompletableFuture<AsyncWriter>> creator;
+
+    /** @param creator creates the file at a path, or fails with {@code ALREADY_EXISTS} */
+    FileOpener(
+            FeedClient feeds,
+            FileNames names,
+            String suffix,
+            Function<String, CompletableFuture<AsyncWriter>> creator) {
+        this.feeds = feeds;
+        this.names = names;
+        this.suffix = suffix;
+        this.creator = creator;
+    }
+
+    CompletableFuture<IndexedFile> createFile(long periodMillis, int minIndex) {
+        return createLastFile(periodMillis, minIndex, minIndex);
+    }
+
+    /**
+     * A file that was deleted because it stayed empty leaves an unused index, which would sort before the later files. So
+     * {@code freeIndex} is used only if the indexes after it, from {@code probedIndex} on, are unused too.
+     */
+    private CompletableFuture<IndexedFile> createLastFile(long periodMillis, int freeIndex, int probedIndex) {
+        if (probedIndex - freeIndex > MAX_INDEX_GAP) {
+            return createUnusedFile(periodMillis, freeIndex);
+        }
+        return feeds.findInode(names.formatPath(periodMillis, probedIndex) + suffix)
+                .thenCompose(inode ->
+                        createLastFile(periodMillis, inode.isPresent() ? probedIndex + 1 : freeIndex, probedIndex + 1));
+    }
+
+    private CompletableFuture<IndexedFile> createUnusedFile(long periodMillis, int index) {
+        String path = names.formatPath(periodMillis, index) + suffix;
+        return creator.apply(path)
+                .thenApply(writer -> {
+                    // The result is ignored: if the reservation fails, the first flush fails too and reports the error.
+                    writer.reserveChunks();
+                    return new IndexedFile(new OpenFile(path, writer), periodMillis, index);
+                })
+                .exceptionallyCompose(error -> Failures.unwrapError(error).getCode() == ErrorCode.ALREADY_EXISTS
+                        ? createUnusedFile(periodMillis, index + 1)
+                        : CompletableFuture.failedFuture(error));
+    }
+}

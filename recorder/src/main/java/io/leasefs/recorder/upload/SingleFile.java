@@ -1,0 +1,184 @@
+package io.leasefs.recorder.upload;
+
+import io.leasefs.client.AsyncClient;
+import io.leasefs.client.CreateOptions;
+import io.leasefs.client.FeedClient;
+import io.leasefs.client.FeedMembership;
+import io.leasefs.client.runtime.Failures;
+import io.leasefs.client.write.AsyncWriter;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.FeedAlert;
+import io.leasefs.recorder.split.FileNames;
+import io.leasefs.recorder.split.PlannedFile;
+import io.leasefs.recorder.wire.OpenFileRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The one file of a recorder without a spool directory. It claims no feed, and every failure is final. */
+public final class SingleFile implements Destination {
+    public enum OpenMode {
+        CREATE,
+        APPEND,
+        /** Fences the file's writer and appends, or creates the file. */
+        TAKE_OVER,
+        /** Like {@link #TAKE_OVER}, but the file must exist. */
+        TAKE_OVER_EXISTING,
+        /** Writes only unparsed files. */
+        NONE
+    }
+
+    private static final CreateOptions CREATE_OPTIONS = CreateOptions.DEFAULT.withCreateParents(true);
+
+    private final AsyncClient client;
+    private final String path;
+    private final OpenMode mode;
+    private final String feedName;
+    private final boolean isLive;
+    private final LongConsumer lengthListener;
+    private final FileOpener unparsedOpener;
+    private final List<CompletableFuture<?>> closes = new ArrayList<>();
+    private final CompletableFuture<AsyncWriter> writer = new CompletableFuture<>();
+    private final CompletableFuture<FeedMembership> membership;
+    private boolean isWriterUsed;
+
+    /**
+     * Opens no file yet.
+     *
+     * @param isLive whether the file joins its feed, so that the cluster monitors it
+     * @param lengthListener gets the length of the file if that is closed without input
+     */
+    public SingleFile(
+            AsyncClient client,
+            String path,
+            OpenMode mode,
+            String feedName,
+            boolean isLive,
+            LongConsumer lengthListener) {
+        this.client = client;
+        this.path = path;
+        this.mode = mode;
+        this.feedName = feedName;
+        this.isLive = isLive;
+        this.lengthListener = lengthListener;
+        membership = writer.thenApply(opened -> FeedMembership.createNamed(client, feedName, opened.getFileId()));
+        unparsedOpener = new FileOpener(
+                new FeedClient(client),
+                new FileNames(path, 0),
+                FileNames.UNPARSED_SUFFIX,
+                unparsedPath -> client.createFile(unparsedPath, CREATE_OPTIONS));
+    }
+
+    /** Returns the writer, once {@link #acquireAccess} has opened the file. */
+    public CompletableFuture<AsyncWriter> getWriter() {
+        return writer.copy();
+    }
+
+    @Override
+    public String getFeedName() {
+        return feedName;
+    }
+
+    @Override
+    public CompletableFuture<?> acquireAccess() {
+        if (mode == OpenMode.NONE) {
+            return CompletableFuture.completedFuture(true);
+        }
+        return openWriter().thenAccept(opened -> {
+            // The first flush then needs no leader. If the reservation fails, that flush fails too and reports the
+            // error.
+            opened.reserveChunks();
+            writer.complete(opened);
+            callFeed(FeedMembership::joinFeed);
+        });
+    }
+
+    @Override
+    public boolean canRecover(LeaseFsException error, boolean isAcquired) {
+        return false;
+    }
+
+    @Override
+    public CompletableFuture<OptionalLong> fetchRecoveredLength(OpenFileRecord file) {
+        return CompletableFuture.completedFuture(OptionalLong.empty());
+    }
+
+    @Override
+    public void prepareFile(@Nullable PlannedFile liveFile) {}
+
+    @Override
+    public CompletableFuture<OpenFile> openFile(PlannedFile file) {
+        if (file.isUnparsed()) {
+            return unparsedOpener.createFile(0, 0).thenApply(FileOpener.IndexedFile::file);
+        }
+        isWriterUsed = true;
+        return writer.thenApply(opened -> new OpenFile(path, opened));
+    }
+
+    /** The recording stays open until {@link #closeFiles}, because only its writer can raise an alert. */
+    @Override
+    public void startClose(OpenFile file) {
+        if (!file.path().equals(path)) {
+            closes.add(file.writer().close());
+        }
+    }
+
+    @Override
+    public CompletableFuture<?> closeFiles() {
+        if (writer.isDone()) {
+            closes.add(writer.resultNow().close().thenAccept(isWriterUsed ? _ -> {} : lengthListener::accept));
+        }
+        return CompletableFuture.allOf(closes.toArray(CompletableFuture[]::new));
+    }
+
+    @Override
+    public void abortFiles() {
+        writer.thenAccept(AsyncWriter::abort);
+    }
+
+    @Override
+    public CompletableFuture<?> setAlert(FeedAlert.Kind kind, String message) {
+        return callFeed(feed -> message.isEmpty() ? feed.clearAlert(kind) : feed.raiseAlert(kind, message));
+    }
+
+    @Override
+    public CompletableFuture<?> markSourceEnded(boolean isTruncated) {
+        return callFeed(isTruncated ? FeedMembership::markInterrupted : FeedMembership::markSourceEnded);
+    }
+
+    private CompletableFuture<?> callFeed(Function<FeedMembership, CompletableFuture<?>> call) {
+        return isLive && membership.isDone()
+                ? call.apply(membership.resultNow())
+                : CompletableFuture.completedFuture(true);
+    }
+
+    private CompletableFuture<AsyncWriter> openWriter() {
+        return switch (mode) {
+            case CREATE, NONE -> client.createFile(path, CREATE_OPTIONS);
+            case APPEND -> client.appendFile(path);
+            case TAKE_OVER_EXISTING -> takeOverFile();
+            case TAKE_OVER ->
+                retryAfterError(takeOverFile(), ErrorCode.NOT_FOUND, () -> client.createFile(path, CREATE_OPTIONS));
+        };
+    }
+
+    /** It tries to append first, so that a refusal for another reason, such as a legal hold, fences nobody. */
+    private CompletableFuture<AsyncWriter> takeOverFile() {
+        return retryAfterError(
+                client.appendFile(path),
+                ErrorCode.LEASE_HELD,
+                () -> client.recoverLease(path).thenCompose(_ -> client.appendFile(path)));
+    }
+
+    private static CompletableFuture<AsyncWriter> retryAfterError(
+            CompletableFuture<AsyncWriter> attempt, ErrorCode code, Supplier<CompletableFuture<AsyncWriter>> retry) {
+        return attempt.exceptionallyCompose(error ->
+                Failures.unwrapError(error).getCode() == code ? retry.get() : CompletableFuture.failedFuture(error));
+    }
+}
