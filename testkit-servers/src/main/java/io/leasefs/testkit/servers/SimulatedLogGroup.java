@@ -166,13 +166,13 @@ public final class SimulatedLogGroup {
         }
     }
 
-    /** Returns whether a quorum would confirm now that {@code member} leads. */
     /** Returns whether {@code member} is a follower whose read barrier the leader can confirm. */
     boolean followsConfirmedLeader(SimulatedLogMember member) {
         SimulatedLogMember current = findLeader();
         return current != null && !current.equals(member) && hasQuorum(current) && isInContact(current, member);
     }
 
+    /** Returns whether a quorum would confirm now that {@code member} leads. */
     boolean isConfirmedLeader(SimulatedLogMember member) {
         return member.equals(findLeader()) && hasQuorum(member);
     }
