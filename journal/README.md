@@ -32,6 +32,8 @@ describes the code of its time, and some of the commits that it names are not in
 - [gateway](gateway.md): the HTTP library and its threads
 - [http-uploads](http-uploads.md): truncated ffmpeg segments, resumable uploads and manifests
 - [browser-playback](browser-playback.md): a segment index for long fragmented MP4, and signed links
+- [refused-segments](refused-segments.md): a manifest over segments that were refused
+- [entity-tags](entity-tags.md): tags that never repeat, downloads of growing files, and the order of S3 keys
 - [s3-api](s3-api.md): S3 signatures without a secret on the gateway
 - [mount](mount.md): the FUSE binding, and files that grow or are replaced
 - [hadoop-compatibility](hadoop-compatibility.md): one adapter jar for Hadoop 3.3.4 and later

@@ -59,3 +59,17 @@ Reading that code also showed that each stalled download could hold a block of 1
 With compiled code a 4 KiB range takes 2.3 ms and a `HEAD` 2.4 ms. A scheduler trace shows about 30 thread wake-ups per
 request, most of them for the call to the leader and its ReadIndex round. Reading speculatively during the open would
 therefore gain nothing.
+
+## A planned stop that loses nothing
+
+With `drain.timeout=10s`, plain ffmpeg lost 2 frames at each stop, and more under load. Nothing can recover bytes that are in flight at a reset, so the
+gateway must not reset: the default is now 75 s, for 2 s of notice, a segment of 60 s and a late key frame. The cost is a stop of up to 75 s while an endless upload runs.
+
+A longer timeout alone is not enough. Without a load balancer, ffmpeg starts its next segment at the same gateway before the previous file has closed, so the count
+of uploads never reaches 0 and the timeout cuts a later segment. The gateway therefore closes its listening socket after the notice. ffmpeg notices
+a refused connection, unlike a refused request.
+
+## One grace period per timeout
+
+An idle timeout that expired within 10 s of a pause started again, so regular pauses suspended it. It is now extended once, by the rest of those 10 s.
+All timeouts for peers run on one injected clock, so their tests simulate a pause instead of repeating an attempt until the machine is fast enough.

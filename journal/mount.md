@@ -96,3 +96,12 @@ The prefetch of statuses was later removed, because [it made opens wrong](bugs/m
 
 The mount's rate is for reads of 128 KiB or more; reads of 32 KiB get 510 to 590 MB/s. A cold seek and a read of 256 KiB through
 it take 5 ms at the median and 44 ms at p99.
+
+## No page cache for live files
+
+`sendfile` can hold a padded page while the length grows, and FUSE cannot wait for it. Dropping pages before each raise only narrowed that window.
+The mount now refuses a read of a live file that would fill the page cache, which it recognizes by the missing lock owner. `EINVAL` is the error after which
+programs fall back to `read`. The cost is a private `mmap` of a live file, and `sendfile` on a kernel that does not bypass the cache.
+
+The store that raises the kernel's length must not create a page either, and a real last byte does if it is the first of its page. So every store is now
+from the null address, written to the device directly. `stat` no longer reads a byte, and the mount no longer uses `fuse_bufvec`, whose size changed in libfuse 3.17.

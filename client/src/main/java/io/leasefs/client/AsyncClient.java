@@ -225,8 +225,10 @@ public final class AsyncClient {
                 validPath -> statusReader.listDirectoryPage(validPath, startAfterName, maxEntryCount, includeHealth));
     }
 
-    CompletableFuture<ListingPage> listLoggedPage(String path, String startAfterName, int maxEntryCount) {
-        return callWithPath(path, validPath -> statusReader.listLoggedPage(validPath, startAfterName, maxEntryCount));
+    CompletableFuture<ListingPage> listLoggedPage(
+            String path, String startAfterName, int maxEntryCount, boolean isUtf8Order) {
+        return callWithPath(
+                path, validPath -> statusReader.listLoggedPage(validPath, startAfterName, maxEntryCount, isUtf8Order));
     }
 
     public CompletableFuture<List<FileStatus>> listDirectory(String path) {

@@ -1,5 +1,6 @@
 package io.leasefs.client;
 
+import io.leasefs.protocol.ChunkVersion;
 import io.leasefs.protocol.wire.FileHealth;
 import io.leasefs.protocol.wire.InodeStatus;
 
@@ -12,6 +13,8 @@ import io.leasefs.protocol.wire.InodeStatus;
  * @param isOpen a writer holds the lease, or the file is in recovery
  * @param isEndUnproven a lease recovery has closed the file without a proof of its length, so flushed bytes may be missing at that
  *     offset. An append keeps the mark.
+ * @param changeTimeMillis the later of the modification time and the last rename, restore or setting of that time
+ * @param writerEpoch changes with each append or recovery. With the id and the length, it identifies a file's content
  * @param chunkCount every chunk index issued so far, empty and open chunks included
  * @param health all zero, except in a listing that includes health
  */
@@ -25,11 +28,12 @@ public record FileStatus(
         boolean isRecovering,
         boolean isEndUnproven,
         long modificationTimeMillis,
+        long changeTimeMillis,
+        long writerEpoch,
         int chunkCount,
         long chunkSizeBytes,
         FileHealth health) {
-
-    /** Creates a status without the mark {@code isEndUnproven}. */
+    /** Creates a status without the mark {@code isEndUnproven}, a change time of its own or a writer epoch. */
     public FileStatus(
             String path,
             long inodeId,
@@ -52,6 +56,8 @@ public record FileStatus(
                 isRecovering,
                 false,
                 modificationTimeMillis,
+                modificationTimeMillis,
+                0,
                 chunkCount,
                 chunkSizeBytes,
                 health);
@@ -68,6 +74,8 @@ public record FileStatus(
                 inode.getIsRecovering(),
                 inode.getIsEndUnproven(),
                 inode.getModificationTimeMillis(),
+                Math.max(inode.getModificationTimeMillis(), inode.getLinkChangeTimeMillis()),
+                ChunkVersion.getWriterEpoch(inode).value(),
                 inode.getChunkCount(),
                 inode.getChunkSizeBytes(),
                 inode.getHealth());
@@ -84,6 +92,8 @@ public record FileStatus(
                 isRecovering,
                 isEndUnproven,
                 modificationTimeMillis,
+                changeTimeMillis,
+                writerEpoch,
                 chunkCount,
                 chunkSizeBytes,
                 health);

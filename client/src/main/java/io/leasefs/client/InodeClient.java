@@ -5,21 +5,27 @@ import static io.leasefs.client.BlockingCalls.waitForResult;
 
 import io.leasefs.client.read.PathTimes;
 import io.leasefs.client.read.ReaderGroup;
+import io.leasefs.protocol.ChunkVersion;
+import io.leasefs.protocol.wire.ChunkList;
 import io.leasefs.protocol.wire.DirectoryPage;
+import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.InodeStatus;
+import io.leasefs.protocol.wire.ListChunks;
 import io.leasefs.protocol.wire.ListDirectory;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.SealedChunk;
 import io.leasefs.protocol.wire.StatEntry;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 
 /**
  * The blocking operations behind the mount, which addresses files and directories by id. A file that another has replaced
  * stays readable while it is in the trash. The path of each returned status is only the name of its entry.
  */
-public final class InodeClient {
+public class InodeClient {
     private final AsyncClient client;
 
     public InodeClient(LeaseFsClient client) {
@@ -53,7 +59,13 @@ public final class InodeClient {
      * open files are lower bounds.
      */
     public ListingPage listLoggedPage(String path, String startAfterName, int maxEntryCount) throws IOException {
-        return waitForResult(client.listLoggedPage(path, startAfterName, maxEntryCount));
+        return waitForResult(client.listLoggedPage(path, startAfterName, maxEntryCount, false));
+    }
+
+    /** Like {@link #listLoggedPage}, with the names in {@link io.leasefs.protocol.Utf8Order}. */
+    public ListingPage listLoggedPageInUtf8Order(String path, String startAfterName, int maxEntryCount)
+            throws IOException {
+        return waitForResult(client.listLoggedPage(path, startAfterName, maxEntryCount, true));
     }
 
     /** Asks the leader. The change time is {@link Long#MAX_VALUE} if {@code path} names another file than {@code fileId}. */
@@ -66,6 +78,39 @@ public final class InodeClient {
     /** Returns the times at the open of {@code input}, which are unknown unless it was opened by its path. */
     public PathTimes getPathTimes(LeaseFsInputStream input) {
         return input.getReader().getPathTimes();
+    }
+
+    /** Returns the {@link FileStatus#writerEpoch} that belongs to the known length of {@code input}. */
+    public long getWriterEpoch(LeaseFsInputStream input) {
+        return input.getReader().getWriterEpoch();
+    }
+
+    /**
+     * Returns whether the first {@code length} bytes of a file are provably those that it had at {@code writerEpoch}. That
+     * epoch must be one of this log, and no later lease may have written one of the bytes. A recovery gives its chunks the next epoch.
+     */
+    public boolean isPrefixUnchanged(long fileId, long writerEpoch, long length) throws IOException {
+        ListChunks.Builder request = ListChunks.newBuilder()
+                .setFileId(fileId)
+                .setOffset(Math.max(0, length - 1))
+                .setMaxChunkCount(2)
+                .setIsStatusOnly(true);
+        ChunkList list =
+                callLeader(MetadataRequest.newBuilder().setListChunks(request)).getChunkList();
+        // The first is the epoch of the last byte, which is the present one if that byte is in an open chunk.
+        long[] epochs = LongStream.concat(
+                        list.getSealedChunksList().stream().mapToLong(SealedChunk::getVersion),
+                        LongStream.of(
+                                ChunkVersion.getWriterEpoch(list.getStatus()).value()))
+                .toArray();
+        return epochs[0] - 1 <= writerEpoch
+                && LongStream.of(epochs)
+                        .anyMatch(epoch -> ChunkVersion.of(epoch).mayBeOfLease(ChunkVersion.of(writerEpoch)));
+    }
+
+    /** Completes once a leader has answered. Cancelling the result stops its retries. */
+    public CompletableFuture<MetadataResponse> pingLeader() {
+        return client.getMetadata().callLeader(MetadataRequest.newBuilder().setPing(Empty.getDefaultInstance()));
     }
 
     /** Returns the status of a file with its visible length. */
@@ -100,19 +145,6 @@ public final class InodeClient {
     public void raiseKnownLength(LeaseFsInputStream input, FileStatus status) {
         checkArgument(status.inodeId() == input.getFileId(), "status is not that of file %s", input.getFileId());
         input.getReader().raiseLength(status.length());
-    }
-
-    /** Returns the byte at {@code offset}, which must be below the known length. */
-    public byte readByte(LeaseFsInputStream input, long offset) throws IOException {
-        return readByte(input, offset, pickReaderGroup().getOperationTimeout());
-    }
-
-    /** Like the method above, but fails after {@code timeout}. */
-    public byte readByte(LeaseFsInputStream input, long offset, Duration timeout) throws IOException {
-        ByteBuffer target = ByteBuffer.allocate(1);
-        int byteCount = waitForResult(input.getReader().read(offset, target, timeout));
-        checkArgument(byteCount == 1, "offset %s is not below the known length", offset);
-        return target.get(0);
     }
 
     private ReaderGroup pickReaderGroup() {

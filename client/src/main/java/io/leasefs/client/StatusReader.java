@@ -74,21 +74,29 @@ record StatusReader(MetadataClient metadata, Supplier<ReaderGroup> readerGroups,
                 }));
     }
 
-    CompletableFuture<ListingPage> listLoggedPage(String path, String startAfterName, int maxEntryCount) {
-        return fetchPage(path, startAfterName, maxEntryCount, false)
+    CompletableFuture<ListingPage> listLoggedPage(
+            String path, String startAfterName, int maxEntryCount, boolean isUtf8Order) {
+        return fetchPage(createListRequest(path, startAfterName, maxEntryCount).setIsUtf8Order(isUtf8Order))
                 .thenApply(page -> createPage(path, page, Map.of(), Map.of()));
     }
 
     private CompletableFuture<DirectoryPage> fetchPage(
             String path, String startAfterName, int maxEntryCount, boolean includeHealth) {
-        return metadata.callLeader(MetadataRequest.newBuilder()
-                        .setList(ListDirectory.newBuilder()
-                                .setPath(path)
-                                .setStartAfterName(startAfterName)
-                                .setMaxEntryCount(maxEntryCount)
-                                .setIncludeHealth(includeHealth)))
+        return fetchPage(createListRequest(path, startAfterName, maxEntryCount).setIncludeHealth(includeHealth));
+    }
+
+    private static ListDirectory.Builder createListRequest(String path, String startAfterName, int maxEntryCount) {
+        return ListDirectory.newBuilder()
+                .setPath(path)
+                .setStartAfterName(startAfterName)
+                .setMaxEntryCount(maxEntryCount);
+    }
+
+    private CompletableFuture<DirectoryPage> fetchPage(ListDirectory.Builder request) {
+        return metadata.callLeader(MetadataRequest.newBuilder().setList(request))
                 .thenApply(MetadataResponse::getListing)
-                .thenApply(page -> page.getIsDirectory() || startAfterName.isEmpty() ? page : EMPTY_LAST_PAGE);
+                .thenApply(page ->
+                        page.getIsDirectory() || request.getStartAfterName().isEmpty() ? page : EMPTY_LAST_PAGE);
     }
 
     CompletableFuture<List<FileStatus>> listDirectory(String path) {

@@ -9,11 +9,16 @@ import io.leasefs.protocol.wire.Delete;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.EditResult;
 import io.leasefs.protocol.wire.FenceUpload;
+import io.leasefs.protocol.wire.ListRefusedCreations;
+import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.Precondition;
+import io.leasefs.protocol.wire.RefusedCreationPage;
 import io.leasefs.protocol.wire.ResumeUpload;
 import io.leasefs.protocol.wire.UploadId;
 import io.leasefs.protocol.wire.UploadStatus;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The blocking operations behind HTTP uploads and preconditions. {@code metadata.proto} describes the requests. */
 public final class UploadClient {
@@ -49,6 +54,20 @@ public final class UploadClient {
     public void deletePath(String path, Precondition precondition) throws IOException {
         applyEdit(EditRequest.newBuilder()
                 .setDelete(Delete.newBuilder().setPath(path).setPrecondition(precondition)));
+    }
+
+    /** Returns the paths in and below a directory whose present file has caused the refusal of a later creation. */
+    public List<String> listRefusedCreations(String directoryPath) throws IOException {
+        var paths = new ArrayList<String>();
+        ListRefusedCreations.Builder request = ListRefusedCreations.newBuilder().setDirectoryPath(directoryPath);
+        do {
+            RefusedCreationPage page = waitForResult(client.getMetadata()
+                            .callLeader(MetadataRequest.newBuilder().setListRefusedCreations(request)))
+                    .getRefusedCreationPage();
+            paths.addAll(page.getPathsList());
+            request.setStartAfterPath(page.getNextStartAfterPath());
+        } while (!request.getStartAfterPath().isEmpty());
+        return paths;
     }
 
     private LeaseFsOutputStream openWriter(String path, EditRequest.Builder edit) throws IOException {

@@ -55,6 +55,9 @@ public record GatewayConfig(
             .add(CORS_ALLOWED_ORIGINS, S3_READ_PREFIX)
             .build();
 
+    /** Covers a segment of 60 s that starts during the readiness notice, and ends at a key frame up to 10 s late. */
+    public static final Duration DEFAULT_DRAIN_TIMEOUT = Duration.ofSeconds(75);
+
     private static final Duration MIN_DURATION = Duration.ofMillis(10);
     private static final int DEFAULT_MAX_REQUEST_COUNT = 5000;
     private static final int MAX_REQUEST_COUNT_LIMIT = 1_000_000;
@@ -84,7 +87,7 @@ public record GatewayConfig(
                 new HttpLimits(readDuration(file, IDLE_TIMEOUT, Duration.ofSeconds(60)), maxRequestCount, (int)
                         sendBufferBytes),
                 maxDownloadCount,
-                readDuration(file, DRAIN_TIMEOUT, Duration.ofSeconds(10)),
+                readDuration(file, DRAIN_TIMEOUT, DEFAULT_DRAIN_TIMEOUT),
                 new CorsPolicy(
                         file.hasKey(CORS_ALLOWED_ORIGINS)
                                 ? ImmutableSet.copyOf(file.getList(CORS_ALLOWED_ORIGINS, CorsPolicy::parseOrigin))

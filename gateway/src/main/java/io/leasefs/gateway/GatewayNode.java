@@ -5,6 +5,7 @@ import io.leasefs.client.AsyncClient;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.gateway.admission.RequestAdmission;
 import io.leasefs.http.HttpServer;
+import io.leasefs.http.ServerClocks;
 import io.leasefs.protocol.config.Units;
 import java.io.IOException;
 import java.time.Duration;
@@ -29,17 +30,26 @@ public final class GatewayNode implements AutoCloseable {
     private final RequestRouter router;
     private final HttpServer server;
 
-    private GatewayNode(GatewayConfig config, LeaseFsClient client) throws IOException {
+    private GatewayNode(GatewayConfig config, LeaseFsClient client, ServerClocks clocks) throws IOException {
         timer.setRemoveOnCancelPolicy(true);
         this.client = client;
         this.drainTimeout = config.drainTimeout();
         this.admission = new RequestAdmission(config.maxDownloadCount());
-        this.router = new RequestRouter(config, client, timer, admission);
+        this.router = new RequestRouter(config, client, timer, admission, clocks.pauses());
         this.server = HttpServer.start(
-                "gateway", config.address(), config.credentials().createHttpsContext(), config.limits(), router);
+                "gateway",
+                config.address(),
+                config.credentials().createHttpsContext(),
+                config.limits(),
+                clocks,
+                router);
     }
 
     public static GatewayNode start(GatewayConfig config) throws IOException {
+        return start(config, ServerClocks.SYSTEM);
+    }
+
+    public static GatewayNode start(GatewayConfig config, ServerClocks clocks) throws IOException {
         LeaseFsClient client = LeaseFsClient.connect(config.client());
         // Initializes gRPC before the first request: ffmpeg may send a short clip and exit without waiting for
         // its file. The outcome is ignored, because a gateway may start before the cluster.
@@ -49,7 +59,7 @@ public final class GatewayNode implements AutoCloseable {
                 .handle((_, _) -> true)
                 .join();
         try {
-            return new GatewayNode(config, client);
+            return new GatewayNode(config, client, clocks);
         } catch (IOException error) {
             client.close();
             throw error;
@@ -78,12 +88,15 @@ public final class GatewayNode implements AutoCloseable {
     }
 
     /**
-     * Makes the readiness check fail, and waits up to {@code drain.timeout} until no upload is in progress. It then accepts no
-     * further connection, and stores the input that the open ones have received.
+     * Makes the readiness check fail, refuses further connections, and waits up to {@code drain.timeout} until no upload is
+     * in progress. It then stores the input that the open connections have received.
      */
     public void drainUploads() {
         Stopwatch stopwatch = Stopwatch.createStarted();
-        if (!admission.drainUploads(drainTimeout)) {
+        admission.announceDrain(drainTimeout);
+        // A sender of segments would otherwise start its next one here, and the timeout would end that in the middle.
+        server.refuseConnections();
+        if (!admission.drainUploads(drainTimeout.minus(stopwatch.elapsed()))) {
             LOG.info("Uploads remain after drain.timeout {}", Units.formatDuration(drainTimeout));
         }
         Duration remainingTime = drainTimeout.minus(stopwatch.elapsed());

@@ -2,6 +2,7 @@ package io.leasefs.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.leasefs.client.InodeClient;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.gateway.admission.RequestAdmission;
 import io.leasefs.gateway.download.DownloadHandler;
@@ -12,10 +13,14 @@ import io.leasefs.gateway.upload.UploadHandler;
 import io.leasefs.http.HttpExchange;
 import io.leasefs.http.HttpServer;
 import io.leasefs.http.HttpStatusException;
+import io.leasefs.http.PauseDetector;
 import io.leasefs.protocol.FilePath;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.regex.Pattern;
 import org.eclipse.jetty.http.HttpStatus;
@@ -25,6 +30,7 @@ import org.slf4j.LoggerFactory;
 /** Routes a gateway's requests. Each request uses its caller's token, which the cluster verifies. */
 final class RequestRouter implements HttpServer.RequestHandler {
     private static final Logger LOG = LoggerFactory.getLogger(RequestRouter.class);
+    private static final Duration BROWSER_LEADER_TIMEOUT = Duration.ofSeconds(5);
     private static final String FILES_PREFIX = "/files";
     private static final String READINESS_PATH = "/ready";
     private static final Set<String> UPLOAD_METHODS = Set.of("PUT", "POST", "PATCH");
@@ -43,14 +49,15 @@ final class RequestRouter implements HttpServer.RequestHandler {
             GatewayConfig config,
             LeaseFsClient sharedClient,
             ScheduledExecutorService timer,
-            RequestAdmission admission) {
+            RequestAdmission admission,
+            PauseDetector pauses) {
         this.sharedClient = sharedClient;
         this.admission = admission;
         this.corsPolicy = config.corsPolicy();
         this.downloads = new DownloadHandler(timer);
         this.s3 = new S3Handler(sharedClient, admission, downloads, config.s3ServesPrefixes());
         this.uploads = new UploadHandler(timer, config.flushInterval(), admission);
-        this.resumableUploads = new TusHandler(sharedClient, timer, config.flushInterval(), config.limits());
+        this.resumableUploads = new TusHandler(sharedClient, timer, config.flushInterval(), config.limits(), pauses);
     }
 
     @Override
@@ -71,6 +78,7 @@ final class RequestRouter implements HttpServer.RequestHandler {
             admission.runUpload(exchange, _ -> resumableUploads.handleRequest(exchange, path));
         } else if (hasPrefix(requestPath, SignedLinks.PATH_PREFIX)) {
             admission.runDownload(exchange, _ -> {
+                checkLeaderForBrowser(exchange);
                 SignedLinks.Access access = SignedLinks.redeemLink(exchange, sharedClient);
                 downloads.sendPath(exchange, access.client(), access.path());
             });
@@ -127,6 +135,7 @@ final class RequestRouter implements HttpServer.RequestHandler {
             }
             default ->
                 admission.runDownload(exchange, _ -> {
+                    checkLeaderForBrowser(exchange);
                     if (exchange.hasParameter(SignedLinks.CREATION_PARAMETER)) {
                         SignedLinks.sendNewLink(exchange, client, path);
                     } else {
@@ -134,6 +143,26 @@ final class RequestRouter implements HttpServer.RequestHandler {
                     }
                 });
         }
+    }
+
+    /** A program waits for a leader up to its operation timeout. A browser shows nothing meanwhile, so it is told to reload. */
+    private void checkLeaderForBrowser(HttpExchange exchange) throws HttpStatusException {
+        if (exchange.getHeaderList("Accept").contains("text/html") && !isLeaderAvailable()) {
+            exchange.setHeader("Refresh", "2");
+            throw new HttpStatusException(
+                    HttpStatus.SERVICE_UNAVAILABLE_503,
+                    "no metadata leader has answered within %d s; this page reloads by itself"
+                            .formatted(BROWSER_LEADER_TIMEOUT.toSeconds()));
+        }
+    }
+
+    private boolean isLeaderAvailable() {
+        CompletableFuture<?> ping = new InodeClient(sharedClient).pingLeader();
+        boolean isAvailable = ping.handle((_, error) -> error == null)
+                .completeOnTimeout(false, BROWSER_LEADER_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+                .join();
+        ping.cancel(false);
+        return isAvailable;
     }
 
     /** The readiness check needs no token, so that a proxy beside a camera stores no secret of the cluster. */

@@ -113,7 +113,8 @@ class ConditionalRequestTest extends EmbeddedGatewayTestCase {
         for (String method : List.of("GET", "HEAD")) {
             var request = addHeaders(gateway.createRequest(target), headers, gateway.getPath("/file"));
             var response = gateway.sendRequest(request.method(method, BodyPublishers.noBody()));
-            assertThat(response.statusCode()).isEqualTo(expectedStatus);
+            boolean ignoresRange = method.equals("HEAD") && (expectedStatus == 206 || expectedStatus == 416);
+            assertThat(response.statusCode()).isEqualTo(ignoresRange ? 200 : expectedStatus);
             if (expectedStatus == 304) {
                 assertThat(response.headers().firstValue("Content-Length")).isEmpty();
             }

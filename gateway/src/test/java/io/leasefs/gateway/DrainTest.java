@@ -5,11 +5,12 @@ import static io.leasefs.gateway.PipelinedUploadTest.formatUpload;
 import static io.leasefs.testkit.Conditions.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.leasefs.http.HttpServer;
 import io.leasefs.testkit.Clips;
-import io.leasefs.testkit.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
+import java.net.ConnectException;
 import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -113,8 +114,7 @@ class DrainTest extends EmbeddedGatewayTestCase {
     }
 
     @Test
-    @ExpectedFailure("a plain upload has no acknowledgements, so a gateway's stop loses its last frames")
-    void keepsEveryFrameThatPlainUploaderHasSent() throws Exception {
+    void uploadThatOutlastsTheDrainClosesAtItsLastBoundary() throws Exception {
         byte[] clip = Clips.encodeClip(1, " -an -c:v libx264" + Clips.MPEG_TS);
         try (AutoCloseable _ = gateway.overrideSettings("drain.timeout=10ms");
                 RawConnection upload = gateway.startUpload("/stopped.ts")) {
@@ -123,6 +123,28 @@ class DrainTest extends EmbeddedGatewayTestCase {
             gateway.getNode().drainUploads();
         }
 
-        assertThat(gateway.readWhenClosed("/stopped.ts").length).isEqualTo(clip.length);
+        // Only the next frame proves that one is complete.
+        assertThat(gateway.readWhenClosed("/stopped.ts"))
+                .hasSizeBetween(Clips.findVideoFrames(clip).getLast() - 3 * 188, clip.length);
+        assertThat(clip).startsWith(gateway.readFile("/stopped.ts"));
+    }
+
+    @Test
+    void refusesConnectionsWhileItWaitsForAnUpload() throws Exception {
+        try (AutoCloseable _ = gateway.overrideSettings("");
+                RawConnection upload = gateway.startUpload("/last-segment")) {
+            gateway.waitForLength("/last-segment", 0);
+            Thread drain = Thread.ofPlatform().start(gateway.getNode()::drainUploads);
+            ThreadDumps.waitForParkedThread("drainUploads");
+
+            waitUntil(
+                    "a connection is refused",
+                    () -> catchThrowable(() -> gateway.openConnection().close()) instanceof ConnectException);
+            upload.writeChunk(new byte[] {1});
+            upload.writeChunk(new byte[0]);
+            drain.join();
+        }
+
+        assertThat(gateway.readFile("/last-segment")).containsExactly(1);
     }
 }

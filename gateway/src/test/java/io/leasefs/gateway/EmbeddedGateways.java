@@ -2,6 +2,7 @@ package io.leasefs.gateway;
 
 import io.leasefs.client.ClientConfig;
 import io.leasefs.client.LeaseFsClient;
+import io.leasefs.http.ServerClocks;
 import io.leasefs.protocol.config.PropertiesFile;
 import io.leasefs.testkit.embedded.EmbeddedCluster;
 import java.io.IOException;
@@ -26,8 +27,8 @@ public final class EmbeddedGateways extends GatewayClient implements AutoCloseab
                 hasTls ? newCluster.getAuthorityFile() : null);
         cluster = newCluster;
         secondAddress = cluster.reserveAddress();
-        node = startGateway(address, "");
-        secondNode = startGateway(secondAddress, "");
+        node = startGateway(address, "", ServerClocks.SYSTEM);
+        secondNode = startGateway(secondAddress, "", ServerClocks.SYSTEM);
     }
 
     public GatewayNode getNode() {
@@ -36,8 +37,12 @@ public final class EmbeddedGateways extends GatewayClient implements AutoCloseab
 
     /** Restarts the first gateway with {@code settings}, until the result is closed. */
     public AutoCloseable overrideSettings(String settings) throws IOException {
-        restartGateway(settings);
-        return () -> restartGateway("");
+        return overrideSettings(settings, ServerClocks.SYSTEM);
+    }
+
+    AutoCloseable overrideSettings(String settings, ServerClocks clocks) throws IOException {
+        restartGateway(settings, clocks);
+        return () -> restartGateway("", ServerClocks.SYSTEM);
     }
 
     @Override
@@ -50,13 +55,15 @@ public final class EmbeddedGateways extends GatewayClient implements AutoCloseab
         }
     }
 
-    private void restartGateway(String settings) throws IOException {
+    private void restartGateway(String settings, ServerClocks clocks) throws IOException {
         node.close();
-        node = startGateway(address, settings);
+        node = startGateway(address, settings, clocks);
     }
 
-    private GatewayNode startGateway(String gatewayAddress, String settings) throws IOException {
-        return GatewayNode.start(GatewayConfig.readFrom(PropertiesFile.load(
-                cluster.writeGatewayConfigFile(gatewayAddress, settings), GatewayConfig.KNOWN_KEYS)));
+    private GatewayNode startGateway(String gatewayAddress, String settings, ServerClocks clocks) throws IOException {
+        return GatewayNode.start(
+                GatewayConfig.readFrom(PropertiesFile.load(
+                        cluster.writeGatewayConfigFile(gatewayAddress, settings), GatewayConfig.KNOWN_KEYS)),
+                clocks);
     }
 }

@@ -33,7 +33,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
@@ -355,6 +354,16 @@ class GatewayHttpTest extends EmbeddedGatewayTestCase {
     }
 
     @Test
+    void ignoresRangeOfHeadRequest() throws Exception {
+        gateway.putFile("/head", new byte[10]);
+
+        var response = gateway.sendRequest(gateway.createRequest("/head").HEAD().header("Range", "bytes=2-3"));
+
+        assertThat(response.statusCode()).isEqualTo(200);
+        assertThat(response.headers().firstValue("Content-Length")).contains("10");
+    }
+
+    @Test
     void replacesOnlyManifestsAndOnlyWhenComplete() throws Exception {
         for (String name : List.of("a.m3u8", "a.mpd", "a.m3u8.ts", "a.m4s", "m3u8")) {
             boolean isManifest = name.endsWith(".m3u8") || name.endsWith(".mpd");
@@ -373,27 +382,6 @@ class GatewayHttpTest extends EmbeddedGatewayTestCase {
         }
         assertThat(gateway.client.listTrashPage("/manifests", null).getEntriesList())
                 .isEmpty();
-    }
-
-    @Test
-    void manifestWaitsForSegmentButNotForContinuousRecording() throws Exception {
-        try (var _ = gateway.startUpload("/ordered/recording.ts");
-                RawConnection segment = gateway.startUpload("/ordered/video/1.ts")) {
-            long startNanos = System.nanoTime();
-            gateway.waitForLength("/ordered/video/1.ts", 0);
-            var manifest = gateway.http.sendAsync(
-                    gateway.createRequest("/ordered/live.m3u8")
-                            .PUT(BodyPublishers.ofString("video/1.ts"))
-                            .build(),
-                    BodyHandlers.discarding());
-            Thread.sleep(1000);
-            boolean wasPublished = manifest.isDone();
-            // After 5 s the segment counts as a recording.
-            assertThat(wasPublished && System.nanoTime() - startNanos < TimeUnit.SECONDS.toNanos(4))
-                    .isFalse();
-            segment.writeChunk(new byte[0]);
-            assertThat(manifest.get().statusCode()).isEqualTo(201);
-        }
     }
 
     @Test

@@ -183,19 +183,20 @@ class ManifestDateTest extends EmbeddedGatewayTestCase {
                 .isEqualTo(412);
     }
 
-    /** The gateway counts the age of the leader's answer as clock lag, so it may refuse a request that ends after the date. */
+    /** The gateway's clock is stopped, because it counts the age of the leader's answer as clock lag. */
     @ParameterizedTest
     @ValueSource(strings = {S3_API, "", "?follow", "?indexed"})
     void dateAfterLastChangePermitsRange(String readForm) throws Exception {
-        Conditions.waitUntil("an attempt is conclusive", () -> {
+        try (var _ = gateway.overrideSettings("", new ManualClock().clocks)) {
             replaceFileByRename(OLD_TIME_MILLIS - 5000);
             Instant date = Instant.now().truncatedTo(ChronoUnit.SECONDS).plusSeconds(1);
             // A sibling changes the time of the directory, but not the content of the path.
             gateway.putFile(path + ".sibling", new byte[1]);
 
-            return checkStatusBefore(
-                    date, createRangeRead(readForm).header("If-Unmodified-Since", DateGenerator.formatDate(date)), 206);
-        });
+            assertThat(getStatusCode(
+                            createRangeRead(readForm).header("If-Unmodified-Since", DateGenerator.formatDate(date))))
+                    .isEqualTo(206);
+        }
     }
 
     @Test
@@ -256,10 +257,10 @@ class ManifestDateTest extends EmbeddedGatewayTestCase {
                 .isEqualTo(412);
     }
 
-    /** The rename is in the second of the date. After 2 s, that is the final date of the renamed file, and validates it. */
+    /** The rename is in the second of the date or later. The gateway's clock is stopped, so that date never becomes final. */
     @Test
     void renameOfDirectoryCountsAsModification() throws Exception {
-        Conditions.waitUntil("an attempt is conclusive", () -> {
+        try (var _ = gateway.overrideSettings("", new ManualClock().clocks)) {
             String directory = "/bucket/%d.d".formatted(++pathCount);
             gateway.putFile(directory + ".new/file", "VERSION 2".getBytes(UTF_8));
             Instant date = Instant.now().truncatedTo(ChronoUnit.SECONDS).plusSeconds(1);
@@ -268,20 +269,11 @@ class ManifestDateTest extends EmbeddedGatewayTestCase {
             path = directory + "/file";
 
             String dateText = DateGenerator.formatDate(date);
-            Instant deadline = date.plusSeconds(2);
-            return checkStatusBefore(deadline, createRead("").header("If-Modified-Since", dateText), 200)
-                    && checkStatusBefore(deadline, createRead("").header("If-Unmodified-Since", dateText), 412);
-        });
-    }
-
-    /** Asserts {@code expectedStatus}, but returns false for another status at or after {@code deadline}, when that is valid too. */
-    private static boolean checkStatusBefore(Instant deadline, HttpRequest.Builder request, int expectedStatus)
-            throws Exception {
-        int status = getStatusCode(request);
-        if (Instant.now().isBefore(deadline)) {
-            assertThat(status).isEqualTo(expectedStatus);
+            assertThat(getStatusCode(createRead("").header("If-Modified-Since", dateText)))
+                    .isEqualTo(200);
+            assertThat(getStatusCode(createRead("").header("If-Unmodified-Since", dateText)))
+                    .isEqualTo(412);
         }
-        return status == expectedStatus;
     }
 
     private void assertModifiedSince(String date) throws Exception {

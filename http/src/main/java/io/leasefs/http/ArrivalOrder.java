@@ -10,10 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.eclipse.jetty.io.SelectorManager;
+import org.eclipse.jetty.util.thread.Scheduler;
 
 /**
  * Numbers requests in the order in which a peer sent them, if it opens a connection for each and waits for no response.
@@ -24,11 +23,7 @@ public final class ArrivalOrder implements SelectorManager.AcceptListener {
     /** A connection that has sent no request for this long was opened in advance, and nothing waits for it. */
     private static final Duration FIRST_REQUEST_TIMEOUT = Duration.ofSeconds(2);
 
-    /** The timeout is counted in ticks, so that a pause of this process takes only one of them. */
-    private static final int TICK_COUNT = 20;
-
-    private static final Executor NEXT_TICK = CompletableFuture.delayedExecutor(
-            FIRST_REQUEST_TIMEOUT.toMillis() / TICK_COUNT, TimeUnit.MILLISECONDS, Runnable::run);
+    private final PauseDetector pauses;
 
     private final AtomicLong lastSequenceNumber = new AtomicLong();
     private final Map<SelectableChannel, Arrival> unconfirmedArrivals = new ConcurrentHashMap<>();
@@ -52,14 +47,6 @@ public final class ArrivalOrder implements SelectorManager.AcceptListener {
             confirmation.complete(true);
         }
 
-        private void confirmAfterTicks(int tickCount) {
-            if (tickCount == 0) {
-                confirmArrival();
-            } else if (!confirmation.isDone()) {
-                NEXT_TICK.execute(() -> confirmAfterTicks(tickCount - 1));
-            }
-        }
-
         /** Waits until the earlier requests of the same host are confirmed. */
         public void waitForEarlierArrivals() {
             for (Arrival other : List.copyOf(unconfirmedArrivals.values())) {
@@ -70,14 +57,17 @@ public final class ArrivalOrder implements SelectorManager.AcceptListener {
         }
     }
 
-    ArrivalOrder() {}
+    ArrivalOrder(PauseDetector pauses) {
+        this.pauses = pauses;
+    }
 
     @Override
     public void onAccepting(SelectableChannel channel) {
         var arrival = new Arrival(channel);
         unconfirmedArrivals.put(channel, arrival);
         arrival.confirmation.thenRun(() -> unconfirmedArrivals.remove(channel));
-        arrival.confirmAfterTicks(TICK_COUNT);
+        Scheduler.Task timeout = pauses.scheduleTimeout(arrival::confirmArrival, FIRST_REQUEST_TIMEOUT);
+        arrival.confirmation.thenRun(timeout::cancel);
     }
 
     @Override

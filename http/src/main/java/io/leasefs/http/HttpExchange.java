@@ -77,11 +77,19 @@ public final class HttpExchange {
     private final EndPoint endPoint;
     private final HttpStatistics statistics;
     private final ArrivalOrder.Arrival arrival;
+    private final ServerClocks clocks;
     private final String peerAddress;
     private boolean isBodyRequested;
     private boolean isBodyComplete;
+    private boolean hasRangeOnHead;
 
-    HttpExchange(Request request, Response response, HttpStatistics statistics, ArrivalOrder.Arrival arrival) {
+    HttpExchange(
+            Request request,
+            Response response,
+            HttpStatistics statistics,
+            ArrivalOrder.Arrival arrival,
+            ServerClocks clocks) {
+        this.clocks = clocks;
         this.arrival = arrival;
         this.statistics = statistics;
         this.request = request;
@@ -99,6 +107,10 @@ public final class HttpExchange {
 
     public ArrivalOrder.Arrival getArrival() {
         return arrival;
+    }
+
+    public ServerClocks getClocks() {
+        return clocks;
     }
 
     public boolean isHeadRequest() {
@@ -160,6 +172,16 @@ public final class HttpExchange {
     /** Returns the values of a list-valued request header, which may have several lines, separated by commas. */
     public String getHeaderList(String name) {
         return String.join(",", request.getHeaders().getValuesList(name));
+    }
+
+    /** Returns the {@code Range} header, or the empty string. RFC 9110 defines it only for GET. */
+    public String getRangeHeader() {
+        return isHeadRequest() && !hasRangeOnHead ? "" : getHeaderList("Range");
+    }
+
+    /** Makes {@link #getRangeHeader} apply to HEAD too, as in S3. */
+    public void enableRangeOnHead() {
+        hasRangeOnHead = true;
     }
 
     /** Returns the declared length of the request body, or -1. */
@@ -384,7 +406,7 @@ public final class HttpExchange {
 
     private void drainBody(DrainLimit limit) throws IOException {
         long maxBodyBytes = Request.getContentBytesRead(request) + limit.byteCount();
-        Scheduler.Task reset = PauseDetector.PROCESS.scheduleTimeout(this::resetConnection, limit.timeout());
+        Scheduler.Task reset = clocks.pauses().scheduleTimeout(this::resetConnection, limit.timeout());
         try {
             readBody(_ -> {
                 if (Request.getContentBytesRead(request) > maxBodyBytes) {

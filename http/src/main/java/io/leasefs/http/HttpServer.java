@@ -62,7 +62,8 @@ public final class HttpServer implements AutoCloseable {
 
     private final Server server = new Server();
     private final HttpStatistics statistics = new HttpStatistics();
-    private final ArrivalOrder arrivalOrder = new ArrivalOrder();
+    private final ServerClocks clocks;
+    private final ArrivalOrder arrivalOrder;
     private final ConnectionDrain connectionDrain = new ConnectionDrain();
     private final String name;
     private final RequestHandler handler;
@@ -76,13 +77,16 @@ public final class HttpServer implements AutoCloseable {
             HostAndPort address,
             @Nullable SSLContext tlsContext,
             HttpLimits limits,
+            ServerClocks clocks,
             RequestHandler handler) {
         this.name = name;
+        this.clocks = clocks;
+        this.arrivalOrder = new ArrivalOrder(clocks.pauses());
         this.handler = handler;
         this.maxRequestCount = limits.maxRequestCount();
         this.requestPermits = new Semaphore(maxRequestCount);
         int maxIdleConnectionCount = Math.max(maxRequestCount, MIN_IDLE_CONNECTION_LIMIT);
-        this.idleConnections = new IdleConnections(PauseDetector.PROCESS, limits.idleTimeout(), maxIdleConnectionCount);
+        this.idleConnections = new IdleConnections(clocks.pauses(), limits.idleTimeout(), maxIdleConnectionCount);
         this.connector = createHttpConnector(tlsContext);
         connector.setHost(address.getHost());
         connector.setPort(address.getPort());
@@ -110,14 +114,19 @@ public final class HttpServer implements AutoCloseable {
      * @param tlsContext null for plain HTTP, which is refused beyond loopback
      */
     public static HttpServer start(
-            String name, String address, @Nullable SSLContext tlsContext, HttpLimits limits, RequestHandler handler)
+            String name,
+            String address,
+            @Nullable SSLContext tlsContext,
+            HttpLimits limits,
+            ServerClocks clocks,
+            RequestHandler handler)
             throws IOException {
         HostAndPort hostAndPort = HostAndPort.fromString(address);
         if (tlsContext == null && !InetAddress.getByName(hostAndPort.getHost()).isLoopbackAddress()) {
             throw new IOException("%s cannot listen on %s without TLS, because it is not a loopback address"
                     .formatted(name, address));
         }
-        var httpServer = new HttpServer(name, hostAndPort, tlsContext, limits, handler);
+        var httpServer = new HttpServer(name, hostAndPort, tlsContext, limits, clocks, handler);
         try {
             httpServer.server.start();
         } catch (Exception error) {
@@ -143,6 +152,11 @@ public final class HttpServer implements AutoCloseable {
 
     public int countActiveRequests() {
         return maxRequestCount - requestPermits.availablePermits();
+    }
+
+    /** Closes the listening socket, so that the kernel refuses further connections. */
+    public void refuseConnections() {
+        connector.close();
     }
 
     /**
@@ -197,7 +211,7 @@ public final class HttpServer implements AutoCloseable {
             @Override
             protected SocketChannelEndPoint newEndPoint(
                     SocketChannel channel, ManagedSelector selector, SelectionKey key) {
-                var endPoint = new PauseTolerantEndPoint(channel, selector, key, getScheduler());
+                var endPoint = new PauseTolerantEndPoint(channel, selector, key, clocks.pauses());
                 endPoint.setIdleTimeout(getIdleTimeout());
                 return endPoint;
             }
@@ -216,7 +230,7 @@ public final class HttpServer implements AutoCloseable {
         try {
             connectionDrain.startRequest(request);
             try {
-                runExchange(new HttpExchange(request, response, statistics, arrival));
+                runExchange(new HttpExchange(request, response, statistics, arrival, clocks));
             } finally {
                 connectionDrain.endRequest(request);
             }

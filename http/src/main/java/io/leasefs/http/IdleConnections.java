@@ -79,7 +79,7 @@ final class IdleConnections implements Connection.Listener, SelectorManager.Acce
             }
             removeConnection(connection);
             long sequenceNumber = acceptNumber == null ? ++lastSequenceNumber : acceptNumber;
-            startTimeout(connection, sequenceNumber);
+            startTimeout(connection, sequenceNumber, timeout, true);
             connectionsBySequenceNumber.put(sequenceNumber, connection);
             if (entriesByConnection.size() <= maxCount) {
                 return;
@@ -90,19 +90,22 @@ final class IdleConnections implements Connection.Listener, SelectorManager.Acce
         oldest.getEndPoint().close();
     }
 
-    private synchronized void startTimeout(Connection connection, long sequenceNumber) {
-        Scheduler.Task closeTask = pauses.scheduleTimeout(() -> handleTimeout(connection, sequenceNumber), timeout);
+    private synchronized void startTimeout(
+            Connection connection, long sequenceNumber, Duration delay, boolean isExtensible) {
+        Scheduler.Task closeTask =
+                pauses.scheduleTimeout(() -> handleTimeout(connection, sequenceNumber, isExtensible), delay);
         entriesByConnection.put(connection, new Entry(sequenceNumber, closeTask));
     }
 
-    private void handleTimeout(Connection connection, long sequenceNumber) {
+    private void handleTimeout(Connection connection, long sequenceNumber, boolean isExtensible) {
         synchronized (this) {
             // A request may have started since the task was due.
             if (!connectionsBySequenceNumber.containsKey(sequenceNumber)) {
                 return;
             }
-            if (pauses.isInGracePeriod(timeout)) {
-                startTimeout(connection, sequenceNumber);
+            Duration gracePeriod = pauses.getRemainingGracePeriod(timeout);
+            if (isExtensible && gracePeriod.isPositive()) {
+                startTimeout(connection, sequenceNumber, gracePeriod, false);
                 return;
             }
         }

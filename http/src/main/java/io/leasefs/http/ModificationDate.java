@@ -23,8 +23,12 @@ public record ModificationDate(String path, Instant time, boolean isOpen, Instan
 
     /** {@code changeTimeMillis} and {@code leaderTimeMillis} are 0 if the leader does not state them. */
     public static ModificationDate fromTimes(
-            String path, boolean isOpen, long modificationTimeMillis, long changeTimeMillis, long leaderTimeMillis) {
-        Instant now = Instant.now();
+            String path,
+            boolean isOpen,
+            long modificationTimeMillis,
+            long changeTimeMillis,
+            long leaderTimeMillis,
+            Instant now) {
         return new ModificationDate(
                 path,
                 Instant.ofEpochMilli(Math.max(modificationTimeMillis, changeTimeMillis)),

@@ -29,7 +29,8 @@ public final class PauseDetector {
     /** The running time at the end of the latest pause. */
     private long pauseEndNanos = -MAX_GRACE_PERIOD.toNanos();
 
-    PauseDetector(LongSupplier nanoClock, Scheduler scheduler) {
+    /** {@link #getRunningNanos} must be called at least once per second of {@code nanoClock}, except during a pause. */
+    public PauseDetector(LongSupplier nanoClock, Scheduler scheduler) {
         this.nanoClock = nanoClock;
         this.scheduler = scheduler;
         this.lastReadNanos = nanoClock.getAsLong();
@@ -66,11 +67,18 @@ public final class PauseDetector {
         return runningNanos;
     }
 
-    /** Returns whether an idle timeout that expires now must start again, because this process has just been paused. */
-    synchronized boolean isInGracePeriod(Duration idleTimeout) {
+    Scheduler getScheduler() {
+        return scheduler;
+    }
+
+    /**
+     * Returns the running time by which an idle timeout that expires now is extended, because this process has just been
+     * paused. A caller extends each timeout only once, so that repeated pauses cannot keep a silent connection open.
+     */
+    synchronized Duration getRemainingGracePeriod(Duration idleTimeout) {
         long nowNanos = getRunningNanos();
-        return nowNanos - pauseEndNanos
-                < Comparators.min(idleTimeout, MAX_GRACE_PERIOD).toNanos();
+        return Comparators.max(
+                Duration.ZERO, Comparators.min(idleTimeout, MAX_GRACE_PERIOD).minusNanos(nowNanos - pauseEndNanos));
     }
 
     /** Runs {@code action}, which must not block, after {@code timeout} of running time. */

@@ -7,35 +7,46 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.eclipse.jetty.io.ManagedSelector;
 import org.eclipse.jetty.io.SocketChannelEndPoint;
-import org.eclipse.jetty.util.thread.Scheduler;
 
 /** A socket whose idle timeout excludes the pauses of this process. */
 final class PauseTolerantEndPoint extends SocketChannelEndPoint {
-    private volatile long lastActivityNanos = PauseDetector.PROCESS.getCachedRunningNanos();
+    private final PauseDetector pauses;
+    private volatile long lastActivityNanos;
 
-    PauseTolerantEndPoint(SocketChannel channel, ManagedSelector selector, SelectionKey key, Scheduler scheduler) {
-        super(channel, selector, key, scheduler);
+    /** The {@code lastActivityNanos} whose timeout was extended after a pause. */
+    private volatile long extendedActivityNanos = -1;
+
+    PauseTolerantEndPoint(SocketChannel channel, ManagedSelector selector, SelectionKey key, PauseDetector pauses) {
+        super(channel, selector, key, pauses.getScheduler());
+        this.pauses = pauses;
+        this.lastActivityNanos = pauses.getCachedRunningNanos();
     }
 
     @Override
     public void notIdle() {
-        lastActivityNanos = PauseDetector.PROCESS.getCachedRunningNanos();
+        lastActivityNanos = pauses.getCachedRunningNanos();
         super.notIdle();
     }
 
-    /** Returns the milliseconds until the next check. The timeout must pass in running time, and then on Jetty's clock. */
+    /** Returns the milliseconds until the next check, or -1 if there is none. */
     @Override
     protected long checkIdleTimeout() {
-        long idleNanos = PauseDetector.PROCESS.getRunningNanos() - lastActivityNanos;
-        long remainingMillis = getIdleTimeout() - TimeUnit.NANOSECONDS.toMillis(idleNanos);
-        return remainingMillis > 0 ? remainingMillis : super.checkIdleTimeout();
-    }
-
-    /** Jetty starts the timeout again after this call. */
-    @Override
-    protected void onIdleExpired(TimeoutException timeout) {
-        if (!PauseDetector.PROCESS.isInGracePeriod(Duration.ofMillis(getIdleTimeout()))) {
-            super.onIdleExpired(timeout);
+        if (!isOpen() || getIdleTimeout() <= 0) {
+            return -1;
         }
+        long activityNanos = lastActivityNanos;
+        long idleMillis = TimeUnit.NANOSECONDS.toMillis(pauses.getRunningNanos() - activityNanos);
+        if (idleMillis < getIdleTimeout()) {
+            return getIdleTimeout() - idleMillis;
+        }
+        long graceMillis = pauses.getRemainingGracePeriod(Duration.ofMillis(getIdleTimeout()))
+                .toMillis();
+        if (graceMillis > 0 && extendedActivityNanos != activityNanos) {
+            extendedActivityNanos = activityNanos;
+            return graceMillis;
+        }
+        onIdleExpired(new TimeoutException("Idle timeout expired: %d/%d ms".formatted(idleMillis, getIdleTimeout())));
+        notIdle();
+        return getIdleTimeout();
     }
 }

@@ -34,6 +34,11 @@ public record RequestConditions(HttpExchange exchange) {
         return listEntityTags(IF_MATCH).contains(entityTag);
     }
 
+    /** Returns the tags of {@code If-Match}. */
+    public List<String> listRequiredEntityTags() {
+        return listEntityTags(IF_MATCH);
+    }
+
     /** Returns whether the conditions of an edit hold for every version of an existing resource. */
     public boolean requiresOnlyExistence() {
         return exchange.getHeaderList(IF_MATCH).equals("*")

@@ -11,13 +11,8 @@ import org.jspecify.annotations.Nullable;
 public record Validators(String entityTag, @Nullable ModificationDate date) {
     public static final Validators NONE = new Validators("", null);
 
-    /** File ids are never reused, and visible bytes never change. */
-    public static String formatEntityTag(long fileId, long length) {
-        return "\"%x-%x\"".formatted(fileId, length);
-    }
-
-    public static Validators forFile(long fileId, long length, ModificationDate date) {
-        return new Validators(formatEntityTag(fileId, length), date);
+    public static Validators forFile(FileVersion version, ModificationDate date) {
+        return new Validators(version.formatEntityTag(""), date);
     }
 
     public Validators withEntityTag(String newEntityTag) {

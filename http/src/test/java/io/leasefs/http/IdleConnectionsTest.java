@@ -2,7 +2,6 @@ package io.leasefs.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leasefs.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
@@ -46,7 +45,6 @@ final class IdleConnectionsTest {
     }
 
     @Test
-    @ExpectedFailure("a timeout starts again after every pause, so repeated pauses keep a silent connection open")
     void closesSilentConnectionBetweenRepeatedPauses() throws IOException {
         assertTimeoutWithPauses(16);
     }

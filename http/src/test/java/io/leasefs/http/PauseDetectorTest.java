@@ -29,14 +29,14 @@ final class PauseDetectorTest {
     @CsvSource({"60, 999, 0", "60, 1000, 10000", "60, 65000, 10000", "2, 65000, 2000"})
     void gracePeriodFollowsPause(int idleTimeoutSeconds, long pauseMillis, long expectedGraceMillis) {
         Duration idleTimeout = Duration.ofSeconds(idleTimeoutSeconds);
-        assertThat(detector.isInGracePeriod(idleTimeout)).isFalse();
+        assertThat(detector.getRemainingGracePeriod(idleTimeout)).isZero();
 
         nowNanos += MILLISECONDS.toNanos(pauseMillis);
 
         for (long millis = 0; millis < 20_000; millis += 250) {
-            assertThat(detector.isInGracePeriod(idleTimeout))
+            assertThat(detector.getRemainingGracePeriod(idleTimeout))
                     .as("after %d ms", millis)
-                    .isEqualTo(millis < expectedGraceMillis);
+                    .hasMillis(Math.max(0, expectedGraceMillis - millis));
             nowNanos += MILLISECONDS.toNanos(250);
         }
     }

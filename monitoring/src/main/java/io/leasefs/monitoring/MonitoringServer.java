@@ -6,6 +6,7 @@ import io.leasefs.http.HttpExchange;
 import io.leasefs.http.HttpLimits;
 import io.leasefs.http.HttpServer;
 import io.leasefs.http.HttpStatusException;
+import io.leasefs.http.ServerClocks;
 import io.leasefs.protocol.credentials.NodeCredentials;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -44,6 +45,7 @@ public final class MonitoringServer implements AutoCloseable {
                 address,
                 credentials.createHttpsContext(),
                 new HttpLimits(IDLE_TIMEOUT, MAX_REQUEST_COUNT, 0),
+                ServerClocks.SYSTEM,
                 this::handleRequest);
     }
 

@@ -3,6 +3,8 @@ package io.leasefs.mount;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.annotations.VisibleForTesting;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.leasefs.client.FileStatus;
 import io.leasefs.client.InodeClient;
 import io.leasefs.client.LeaseFsClient;
@@ -37,7 +39,6 @@ public final class ClusterFileSystem implements FuseOperations {
     /** The same if the end was unknown at the last attempt, so that a recovery may still be waiting. */
     private static final Duration LOWER_BOUND_REFRESH_TIMEOUT = Duration.ofMillis(200);
 
-    private static final Duration OPTIONAL_READ_TIMEOUT = Duration.ofSeconds(1);
     private static final int MAX_IDLE_NODE_COUNT = 50_000;
     private static final int MAX_PREFETCHED_FILE_BYTES = 1 << 20;
     private static final Duration PREFETCHED_FILE_TIMEOUT = Duration.ofSeconds(30);
@@ -52,6 +53,7 @@ public final class ClusterFileSystem implements FuseOperations {
 
     private final LeaseFsClient pathClient;
     private final InodeClient client;
+    private final ClusterCapacity capacity;
     private final FilePath rootPath;
     private final long initialRootId;
     private final long cacheLimitBytes;
@@ -74,12 +76,24 @@ public final class ClusterFileSystem implements FuseOperations {
      */
     public ClusterFileSystem(LeaseFsClient client, FilePath rootPath, long cacheLimitBytes, boolean servesPrefixes)
             throws IOException {
+        this(client, new InodeClient(client), rootPath, cacheLimitBytes, servesPrefixes);
+    }
+
+    @VisibleForTesting
+    ClusterFileSystem(
+            LeaseFsClient client,
+            InodeClient inodeClient,
+            FilePath rootPath,
+            long cacheLimitBytes,
+            boolean servesPrefixes)
+            throws IOException {
         FileStatus root = client.getStatus(rootPath.toString());
         if (!root.isDirectory()) {
             throw new IOException(rootPath + " is not a directory");
         }
         this.pathClient = client;
-        this.client = new InodeClient(client);
+        this.capacity = new ClusterCapacity(client.getAsyncClient());
+        this.client = inodeClient;
         this.rootPath = rootPath;
         this.initialRootId = root.inodeId();
         this.servesPrefixes = servesPrefixes;
@@ -97,14 +111,10 @@ public final class ClusterFileSystem implements FuseOperations {
         long directoryId = translateErrors(ErrnoException.ENOENT, () -> getDirectoryId(parentNodeId));
         FileStatus status = translateErrors(ErrnoException.ENOENT, () -> lookUpEntry(directoryId, name));
         if (status.isDirectory()) {
-            return createAttributes(NodeTable.toDirectoryNodeId(status.inodeId()), status, 0);
+            return createAttributes(NodeTable.toDirectoryNodeId(status.inodeId()), status);
         }
         Node node = nodes.recordLookup(directoryId, status, requestNanos);
-        // If the file has a descriptor, the open or getattr that follows raises its length.
-        if (node.openStreams.isEmpty()) {
-            node.kernelLength.raiseReplyLength(status.length());
-        }
-        return createAttributes(node.id, node.getStatus(), node.kernelLength.getReplyLength());
+        return createAttributes(node.id, node.getStatus());
     }
 
     @Override
@@ -119,7 +129,7 @@ public final class ClusterFileSystem implements FuseOperations {
         if (NodeTable.isDirectoryNode(nodeId)) {
             FileStatus status =
                     translateErrors(ErrnoException.ESTALE, () -> client.getEntryStatus(getDirectoryId(nodeId), ""));
-            return createAttributes(nodeId, status, 0);
+            return createAttributes(nodeId, status);
         }
         Node node = nodes.getNode(nodeId);
         if (node.identity.isGrowing()) {
@@ -128,9 +138,9 @@ public final class ClusterFileSystem implements FuseOperations {
                     ErrnoException.ESTALE,
                     () -> servesPrefixes ? client.getProvenFileStatus(fileId) : client.getFileStatus(fileId));
             node.updateStatus(status, requestNanos);
-            raiseLengths(node, kernelFile, servesPrefixes);
+            return createAttributes(node.id, raiseLengths(node, kernelFile));
         }
-        return createAttributes(node.id, node.getStatus(), node.kernelLength.waitForReplyLength());
+        return createAttributes(node.id, node.getStatus());
     }
 
     /** The lookup of this open has just found the node, so the open takes effect at that moment, whatever has changed since. */
@@ -146,21 +156,22 @@ public final class ClusterFileSystem implements FuseOperations {
         long handleId = lastHandleId.incrementAndGet();
         openFiles.put(handleId, file);
         if (identity.isGrowing()) {
-            try {
-                // sendfile and splice end at the kernel's length, and do not request it.
-                raiseLengths(node, kernelFile, true);
-            } catch (IOException error) {
-                closeFile(handleId);
-                throw error;
-            }
+            // sendfile and splice end at the kernel's length, and do not request it.
+            raiseLengths(node, kernelFile);
         }
         return new FileHandle(handleId, !identity.isGrowing() && identity.closedLength() <= cacheLimitBytes);
     }
 
     @Override
-    public void readFile(long handleId, long offset, ByteBuffer target) throws IOException {
+    public void readFile(long handleId, long offset, ByteBuffer target, boolean fillsPageCache) throws IOException {
         OpenFile file = requireNonNull(openFiles.get(handleId));
         Node.Identity identity = file.node.identity;
+        if (fillsPageCache && identity.isGrowing()) {
+            // The kernel pads the last page with zeros, and a reader that holds it while the length grows gets them as
+            // data.
+            // After EINVAL from sendfile, programs use read.
+            throw new ErrnoException(ErrnoException.EINVAL, "a live file cannot be read through the page cache");
+        }
         synchronized (file) {
             long length = identity.isGrowing()
                     ? translateErrors(
@@ -204,6 +215,11 @@ public final class ClusterFileSystem implements FuseOperations {
     @Override
     public void closeDirectory(long handleId) {
         openDirectories.remove(handleId);
+    }
+
+    @Override
+    public Capacity getCapacity() {
+        return capacity.getCapacity();
     }
 
     private long getDirectoryId(long nodeId) throws IOException {
@@ -265,45 +281,16 @@ public final class ClusterFileSystem implements FuseOperations {
         }
     }
 
-    /**
-     * Passes the node's length to its streams, and to the kernel if it has a descriptor.
-     *
-     * @param isOptional whether the length is raised without its last byte if that is not readable promptly
-     */
-    private void raiseLengths(Node node, KernelFile kernelFile, boolean isOptional) throws IOException {
+    /** Passes the length of the node's status to its streams, and to the kernel if it has a descriptor. */
+    @CanIgnoreReturnValue
+    private FileStatus raiseLengths(Node node, KernelFile kernelFile) {
         FileStatus status = node.getStatus();
         List<LeaseFsInputStream> inputs = List.copyOf(node.openStreams);
-        // The kernel takes a short read of a cached page for the end of the file.
         inputs.forEach(input -> client.raiseKnownLength(input, status));
-        long length = status.length();
-        if (inputs.isEmpty()) {
-            node.kernelLength.raiseReplyLength(length);
-        } else if (!node.kernelLength.isStored(length)) {
-            // A splice that has just obtained the padded page must see the old length. The read gives it time for that.
-            kernelFile.dropPages();
-            node.kernelLength.raiseLength(length, findLastByte(node, inputs, length, isOptional), kernelFile);
+        if (!inputs.isEmpty()) {
+            node.kernelLength.raiseLength(status.length(), kernelFile);
         }
-    }
-
-    private @Nullable Byte findLastByte(Node node, List<LeaseFsInputStream> inputs, long length, boolean isOptional)
-            throws IOException {
-        for (LeaseFsInputStream input : inputs) {
-            try {
-                return isOptional
-                        ? client.readByte(input, length - 1, OPTIONAL_READ_TIMEOUT)
-                        : client.readByte(input, length - 1);
-            } catch (LeaseFsException error) {
-                if (!node.openStreams.contains(input)) {
-                    // The stream was closed during the read.
-                    continue;
-                }
-                if (isOptional) {
-                    return null;
-                }
-                throw error;
-            }
-        }
-        return null;
+        return status;
     }
 
     /** Returns the length at which a read of a live file ends. Known bytes are served, as a short read, if the end is unknown. */
@@ -368,8 +355,14 @@ public final class ClusterFileSystem implements FuseOperations {
         }
     }
 
-    private static Attributes createAttributes(long nodeId, FileStatus status, long length) {
-        return new Attributes(nodeId, status.inodeId(), status.isDirectory(), length, status.modificationTimeMillis());
+    private static Attributes createAttributes(long nodeId, FileStatus status) {
+        return new Attributes(
+                nodeId,
+                status.inodeId(),
+                status.isDirectory(),
+                status.length(),
+                status.modificationTimeMillis(),
+                status.changeTimeMillis());
     }
 
     /** @param absentErrno the errno for a path that no longer names, or never named, what the call expects */

@@ -2,6 +2,7 @@ package io.leasefs.mount;
 
 import io.leasefs.client.FileStatus;
 import io.leasefs.client.LeaseFsInputStream;
+import io.leasefs.protocol.ChunkVersion;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -12,12 +13,18 @@ final class Node {
      * another node. So does a closed file after an append, which keeps every cached page valid forever.
      *
      * @param closedLength {@link #GROWING} for a live file
+     * @param epoch the writer epoch, or only its generation for a live file. After a restore, equal lengths can have other bytes
      */
-    record Identity(long inodeId, long closedLength) {
+    record Identity(long inodeId, long closedLength, long epoch) {
         static final long GROWING = -1;
 
         static Identity fromStatus(FileStatus status) {
-            return new Identity(status.inodeId(), status.isOpen() ? GROWING : status.length());
+            return status.isOpen()
+                    ? new Identity(
+                            status.inodeId(),
+                            GROWING,
+                            ChunkVersion.of(status.writerEpoch()).getGeneration())
+                    : new Identity(status.inodeId(), status.length(), status.writerEpoch());
         }
 
         boolean isGrowing() {
@@ -32,7 +39,7 @@ final class Node {
     /** The directory in which the node was first found. */
     final long directoryId;
 
-    final KernelLength kernelLength;
+    final KernelLength kernelLength = new KernelLength();
 
     /** Guarded by the {@link NodeTable}. */
     long lookupCount;
@@ -49,7 +56,6 @@ final class Node {
         this.directoryId = directoryId;
         this.identity = Identity.fromStatus(status);
         this.status = status;
-        this.kernelLength = new KernelLength(status.length());
     }
 
     synchronized FileStatus getStatus() {

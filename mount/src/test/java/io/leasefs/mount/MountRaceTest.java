@@ -9,25 +9,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leasefs.chunkserver.ChunkServerNode;
-import io.leasefs.client.AsyncClient;
 import io.leasefs.client.ClientConfig;
 import io.leasefs.client.CreateOptions;
+import io.leasefs.client.FileStatus;
+import io.leasefs.client.InodeClient;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.LeaseFsOutputStream;
-import io.leasefs.client.write.AsyncWriter;
 import io.leasefs.mount.fuse.ErrnoException;
 import io.leasefs.mount.fuse.FuseOperations;
 import io.leasefs.mount.fuse.FuseSession;
 import io.leasefs.protocol.FilePath;
-import io.leasefs.protocol.runtime.EventLoop;
-import io.leasefs.protocol.transport.EventLoopPool;
-import io.leasefs.protocol.transport.SocketNetwork;
 import io.leasefs.protocol.wire.CreateFile;
-import io.leasefs.testkit.Conditions;
-import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.SeededContent;
 import io.leasefs.testkit.embedded.EmbeddedCluster;
-import io.netty.buffer.PooledByteBufAllocator;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.Arena;
@@ -64,6 +58,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MountRaceTest {
     private static final int SEEK_END = 2;
     private static final int O_WRONLY = 1;
+    private static final int PROT_READ = 1;
+    private static final int MAP_PRIVATE = 2;
 
     /** Gives more than 1 MiB. */
     private static final int LARGE_MANIFEST_LINE_COUNT = 150_000;
@@ -142,12 +138,11 @@ class MountRaceTest {
                 lookupComputed.get();
                 output.write(new byte[100]);
                 output.flush();
-                Thread restart = Thread.ofPlatform().unstarted(this::restartChunkServersAfterDelay);
+
                 if (isContentDelayed) {
                     // The leader then knows the length.
                     output.close();
                     cluster.getChunkServers().forEach(ChunkServerNode::close);
-                    restart.start();
                 }
                 hooks.put("getAttributes", () -> {
                     lookupReleased.complete(true);
@@ -160,7 +155,7 @@ class MountRaceTest {
                         descriptor,
                         0L,
                         SEEK_END);
-                restart.join();
+
                 assertThat(length).isEqualTo(200L);
             } finally {
                 lookupReleased.complete(true);
@@ -172,7 +167,7 @@ class MountRaceTest {
     /** With 4,097 bytes, the last one is the first of its page. */
     @ParameterizedTest
     @ValueSource(ints = {200, 4097})
-    void sendfileIncludesFlushWhoseLastByteIsUnreadableAtTheOpen(int length) throws Throwable {
+    void sendfileFailsOrIncludesFlushWhoseLastByteIsUnreadableAtTheOpen(int length) throws Throwable {
         byte[] content = new SeededContent(1).generateBytes(0, length);
         Path copy = cluster.getDirectory().resolve("copy");
         try (LeaseFsOutputStream output = client.createFile("/live")) {
@@ -188,61 +183,89 @@ class MountRaceTest {
                 });
                 hooks.put("openFile", cluster::restartChunkServers);
 
-                copyWithSendfile(mount.resolve("live"), copy);
+                long result = copyWithSendfile(mount.resolve("live"), copy);
+
+                // A kernel whose sendfile needs the page cache copies nothing, and reports the error.
+                assertThat(copy).hasBinaryContent(result == 0 ? content : new byte[0]);
+                assertThat(mount.resolve("live")).hasBinaryContent(content);
             }
         }
+    }
+
+    @Test
+    void sendfileCopiesClosedFile() throws Throwable {
+        byte[] content = new SeededContent(1).generateBytes(0, 10_000);
+        try (LeaseFsOutputStream output = client.createFile("/closed")) {
+            output.write(content);
+        }
+        Path copy = cluster.getDirectory().resolve("copy");
+
+        assertThat(copyWithSendfile(mount.resolve("closed"), copy)).isZero();
+
         assertThat(copy).hasBinaryContent(content);
+    }
+
+    /** A system call that copies from a page which cannot be read fails with EFAULT, where a load would raise SIGBUS. */
+    @ParameterizedTest
+    @ValueSource(ints = {200, 4097})
+    void mappingOfLiveFileHasNoPaddedPage(int length) throws Throwable {
+        try (LeaseFsOutputStream output = client.createFile("/live");
+                Arena arena = Arena.ofConfined()) {
+            output.write(new byte[length]);
+            output.flush();
+            var open = FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT);
+            Object input = callFunction("open", open, arena.allocateFrom(mount + "/live"), 0);
+            Object copy = callFunction(
+                    "open",
+                    open,
+                    arena.allocateFrom(Files.createFile(cluster.getDirectory().resolve("copy"))
+                            .toString()),
+                    O_WRONLY);
+            long address = (long) callFunction(
+                    "mmap",
+                    FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG),
+                    0L,
+                    (long) length,
+                    PROT_READ,
+                    MAP_PRIVATE,
+                    input,
+                    0L);
+            Object result = callFunction(
+                    "write",
+                    FunctionDescriptor.of(JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_LONG),
+                    copy,
+                    address + length - 1,
+                    1L);
+            callFunction("munmap", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG), address, (long) length);
+            for (Object descriptor : List.of(input, copy)) {
+                callFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT), descriptor);
+            }
+
+            assertThat(address).isPositive();
+            assertThat(result).isEqualTo(-1L);
+        }
     }
 
     @Test
     void lookupConfirmsNameAfterResolvingOpenFile() throws Exception {
-        ClientConfig config = ClientConfig.load(cluster.writeClientConfigFile());
-        var writerReleased = new CompletableFuture<Boolean>();
-        try (var loops = new EventLoopPool("writer", 2);
-                SocketNetwork network = config.createNetwork()) {
-            EventLoop writerLoop = loops.getLoops().getLast();
-            var writerClient = new AsyncClient(
-                    loops.getLoops().getFirst(), List.of(writerLoop), network, PooledByteBufAllocator.DEFAULT, config);
-            try {
-                AsyncWriter writer = writerClient.createFile("/live").get();
-                writer.write(ByteBuffer.allocate(1)).get();
-                writer.flush().get();
-                // A running writer would seal its chunk when the servers close, and no lookup would wait for the
-                // length.
-                var writerBlocked = new CompletableFuture<Boolean>();
-                writerLoop.execute(() -> {
-                    writerBlocked.complete(true);
-                    writerReleased.join();
-                });
-                writerBlocked.get();
-                cluster.getChunkServers().forEach(ChunkServerNode::close);
-                var fileSystem = new ClusterFileSystem(client, FilePath.ROOT, Long.MAX_VALUE, false);
-
-                Conditions.waitUntil("the edits complete during a lookup", () -> tryRenameDuringLookup(fileSystem));
-            } finally {
-                writerReleased.complete(true);
-                writerClient.close().join();
+        var inodeClient = new InodeClient(client) {
+            @Override
+            public FileStatus getProvenFileStatus(long fileId) throws IOException {
+                client.renamePath("/live", "/renamed", false);
+                client.createDirectory("/live", false);
+                return super.getProvenFileStatus(fileId);
             }
-        }
-    }
+        };
+        var fileSystem = new ClusterFileSystem(client, inodeClient, FilePath.ROOT, Long.MAX_VALUE, false);
+        try (LeaseFsOutputStream output = client.createFile("/live")) {
+            output.write(1);
+            output.flush();
 
-    private boolean tryRenameDuringLookup(ClusterFileSystem fileSystem) throws Exception {
-        var lookup = new FutureTask<>(() -> fileSystem.lookUpName(FuseOperations.ROOT_NODE_ID, "live"));
-        Thread thread = Thread.ofPlatform().start(lookup);
-        while (!isResolvingLength(thread) && !lookup.isDone()) {
-            Thread.sleep(1);
+            assertThat(fileSystem
+                            .lookUpName(FuseOperations.ROOT_NODE_ID, "live")
+                            .isDirectory())
+                    .isTrue();
         }
-        client.renamePath("/live", "/renamed", false);
-        client.createDirectory("/live", false);
-        if (isResolvingLength(thread)) {
-            assertThat(lookup.get().isDirectory()).isTrue();
-            return true;
-        }
-        // The lookup's timeout of 1 s expired before the edits completed, so either result is valid.
-        thread.join();
-        client.deletePath("/live", false);
-        client.renamePath("/renamed", "/live", false);
-        return false;
     }
 
     /** 16 reads exceed the kernel's default limit of background requests, and 200 exceed the idle threads. */
@@ -377,8 +400,7 @@ class MountRaceTest {
     }
 
     @Test
-    @ExpectedFailure("on the mount, \"..\" of a moved directory is its old parent until its new path is looked up")
-    void parentOfMovedDirectoryIsItsNewParent() throws Throwable {
+    void parentOfMovedDirectoryIsItsNewParentAfterLookupOfItsNewPath() throws Throwable {
         client.createDirectory("/inbox/job", true);
         client.createDirectory("/archive/notes", true);
         try (Arena arena = Arena.ofConfined()) {
@@ -390,15 +412,18 @@ class MountRaceTest {
             try {
                 client.renamePath("/inbox/job", "/archive/job", false);
 
-                assertThat(Path.of("/proc/self/fd/" + descriptor + "/../notes")).isDirectory();
+                Path parent = Path.of("/proc/self/fd/" + descriptor + "/..");
+                assertThat(Files.isSameFile(parent, mount.resolve("inbox"))).isTrue();
+                assertThat(mount.resolve("archive/job")).isDirectory();
+                assertThat(parent.resolve("notes")).isDirectory();
             } finally {
                 callFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT), descriptor);
             }
         }
     }
 
-    /** Java's own calls request the length first, which raises it. */
-    private static void copyWithSendfile(Path source, Path target) throws Throwable {
+    /** Returns the last result of sendfile. Java's own calls request the length first, which raises it. */
+    private static long copyWithSendfile(Path source, Path target) throws Throwable {
         var open = FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT);
         var sendfile = FunctionDescriptor.of(JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG);
         try (Arena arena = Arena.ofConfined()) {
@@ -412,21 +437,7 @@ class MountRaceTest {
             for (Object descriptor : List.of(input, output)) {
                 callFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT), descriptor);
             }
-            assertThat(byteCount).as("the result of sendfile").isZero();
-        }
-    }
-
-    private static boolean isResolvingLength(Thread thread) {
-        return Arrays.stream(thread.getStackTrace())
-                .anyMatch(frame -> frame.getMethodName().equals("getProvenFileStatus"));
-    }
-
-    private void restartChunkServersAfterDelay() {
-        try {
-            Thread.sleep(3000);
-            cluster.restartChunkServers();
-        } catch (IOException | InterruptedException error) {
-            throw new IllegalStateException(error);
+            return byteCount;
         }
     }
 

@@ -11,6 +11,7 @@ import io.leasefs.client.LeaseFsInputStream;
 import io.leasefs.client.LeaseFsOutputStream;
 import io.leasefs.mount.fuse.FuseSession;
 import io.leasefs.protocol.FilePath;
+import io.leasefs.testkit.Conditions;
 import io.leasefs.testkit.SeededContent;
 import io.leasefs.testkit.embedded.EmbeddedCluster;
 import java.io.IOException;
@@ -20,10 +21,12 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SecureDirectoryStream;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -118,6 +121,40 @@ class MountTest {
 
             assertThat(Files.readAllBytes(mount.resolve("rotation/current"))).containsExactly(generation);
         }
+    }
+
+    @Test
+    void changeTimeFollowsRename() throws Exception {
+        writeFile("/times/a", new byte[1]);
+        client.setModificationTime("/times/a", 1000);
+        var oldTime = (FileTime) Files.getAttribute(mount.resolve("times/a"), "unix:ctime");
+        Conditions.waitUntil("the clock has advanced", () -> System.currentTimeMillis() > oldTime.toMillis());
+
+        client.renamePath("/times/a", "/times/b", false);
+
+        assertThat((FileTime) Files.getAttribute(mount.resolve("times/b"), "unix:ctime"))
+                .isGreaterThan(oldTime);
+        assertThat(Files.getLastModifiedTime(mount.resolve("times/b")).toMillis())
+                .isEqualTo(1000);
+    }
+
+    @Test
+    void filesAreNotExecutable() throws Exception {
+        writeFile("/modes/clip", new byte[1]);
+
+        assertThat(mount.resolve("modes")).isExecutable();
+        assertThat(Files.isExecutable(mount.resolve("modes/clip"))).isFalse();
+    }
+
+    @Test
+    void capacityIsInBytesOfFiles() throws Exception {
+        long rawBytes = client.getClusterStatus().getStorage().getServersList().stream()
+                .mapToLong(server -> server.getCapacityBytes())
+                .sum();
+        FileStore store = Files.getFileStore(mount);
+
+        assertThat(store.getTotalSpace()).isBetween(rawBytes / 3 - 8192, rawBytes / 3);
+        assertThat(store.getUsableSpace()).isPositive().isLessThanOrEqualTo(store.getTotalSpace());
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.leasefs.protocol;
 
+import io.leasefs.protocol.wire.InodeStatus;
+
 /**
  * The identity of a replica within its chunk id: the epoch of the lease that wrote it, or of that lease's recovery, which is one
  * higher. The high 32 bits are the generation that issued the epoch.
@@ -20,6 +22,12 @@ public record ChunkVersion(long value) {
     /** Returns the lowest version of {@code generation}. No client's lease has it. */
     public static ChunkVersion getFirst(int generation) {
         return new ChunkVersion((long) generation << GENERATION_SHIFT);
+    }
+
+    /** Returns the epoch of a file without the raise that started its present recovery. */
+    public static ChunkVersion getWriterEpoch(InodeStatus status) {
+        ChunkVersion epoch = of(status.getEpoch());
+        return status.getIsRecovering() ? epoch.getRecoveredEpoch() : epoch;
     }
 
     public int getGeneration() {

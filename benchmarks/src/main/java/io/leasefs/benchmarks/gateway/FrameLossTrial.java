@@ -35,11 +35,11 @@ public final class FrameLossTrial implements AutoCloseable {
     private static final Duration START_TIME = Duration.ofSeconds(6);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
-    /** The options of the recipe for hourly files in docs/guides/recipes.md. */
+    /** The options of the recipe for plain ffmpeg in docs/guides/recipes.md. */
     private static final String FIFO_OPTIONS =
             "-map 0 -bsf:v h264_mp4toannexb -f fifo -fifo_format segment -queue_size 10000"
                     + " -attempt_recovery 1 -recover_any_error 1 -recovery_wait_time 0.1 -max_recovery_attempts 3000"
-                    + " -format_opts segment_time=3600:segment_atclocktime=1:strftime=1";
+                    + " -format_opts segment_time=60:segment_atclocktime=1:strftime=1";
 
     /** The uploading program. */
     public enum Client {

@@ -9,6 +9,7 @@ import io.leasefs.cli.cluster.LocalNode.Role;
 import io.leasefs.cli.common.Deadline;
 import io.leasefs.cli.credentials.CredentialsDirectory;
 import io.leasefs.client.ClientConfig;
+import io.leasefs.gateway.GatewayConfig;
 import io.leasefs.protocol.error.ErrorMessages;
 import io.leasefs.protocol.io.DurableFiles;
 import io.leasefs.protocol.transport.PortRange;
@@ -35,6 +36,8 @@ public final class LocalCluster implements AutoCloseable {
 
     /** A gateway with the default settings drains for up to 15 s, and then closes its files. */
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(20);
+
+    private static final Duration GATEWAY_STOP_TIMEOUT = GatewayConfig.DEFAULT_DRAIN_TIMEOUT.multipliedBy(2);
 
     private final ClusterDirectory directory;
     private final List<LocalNode> metadataServers;
@@ -226,7 +229,10 @@ public final class LocalCluster implements AutoCloseable {
         for (LocalNode node : nodes) {
             node.sendTerminationSignal();
         }
-        var deadline = new Deadline(STOP_TIMEOUT);
+        var deadline = new Deadline(
+                nodes.stream().anyMatch(node -> node.getRole() == LocalNode.Role.GATEWAY)
+                        ? GATEWAY_STOP_TIMEOUT
+                        : STOP_TIMEOUT);
         while (nodes.stream().anyMatch(LocalNode::isRunning) && !deadline.hasExpired()) {
             Deadline.sleepPollInterval();
         }

@@ -48,7 +48,11 @@ public final class MountCommand extends ClientCommand {
                 allowsOtherUsers,
                 ErrorMessages::printError);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-            session.unmountDirectory();
+            try {
+                session.unmountDirectory();
+            } catch (IOException error) {
+                ErrorMessages.printError(error);
+            }
             Runtime.getRuntime().halt(0);
         }));
         System.err.printf("%s is mounted on %s%n", rootPath, directory);

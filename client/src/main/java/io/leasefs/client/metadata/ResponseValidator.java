@@ -2,6 +2,7 @@ package io.leasefs.client.metadata;
 
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.Utf8Order;
 import io.leasefs.protocol.wire.ChunkList;
 import io.leasefs.protocol.wire.DirectoryPage;
 import io.leasefs.protocol.wire.EditRequest;
@@ -32,6 +33,7 @@ final class ResponseValidator {
             case STAT_PATH, STAT_ENTRY ->
                 response.hasStatus() && isValidOffset(response.getStatus().getLength());
             case LIST -> response.hasListing() && isValidPage(request, response.getListing());
+            case LIST_REFUSED_CREATIONS -> response.hasRefusedCreationPage();
             case LIST_CHUNKS -> isValidChunkList(response.getChunkList());
             case LIST_TRASH ->
                 response.hasTrashPage()
@@ -75,7 +77,12 @@ final class ResponseValidator {
             return page.getIsDirectory() && !page.getHasMore();
         }
         String lastName = page.getEntries(entryCount - 1).getName();
-        return !page.getHasMore() || lastName.compareTo(request.getList().getStartAfterName()) > 0;
+        String startAfterName = request.getList().getStartAfterName();
+        return !page.getHasMore()
+                || (request.getList().getIsUtf8Order()
+                                ? Utf8Order.compareStrings(lastName, startAfterName)
+                                : lastName.compareTo(startAfterName))
+                        > 0;
     }
 
     private static boolean isValidChunkList(ChunkList list) {

@@ -81,6 +81,11 @@ public final class AsyncReader {
         return layout.getModificationTimeMillis();
     }
 
+    /** Returns the file's writer epoch as of this reader's last listing of the chunks. */
+    public long getWriterEpoch() {
+        return layout.getWriterEpoch();
+    }
+
     /** Returns the times at the open, which are unknown unless it was by path. */
     public PathTimes getPathTimes() {
         return layout.getPathTimes();

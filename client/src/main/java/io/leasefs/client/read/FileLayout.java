@@ -1,5 +1,6 @@
 package io.leasefs.client.read;
 
+import io.leasefs.protocol.ChunkVersion;
 import io.leasefs.protocol.PipelineIds;
 import io.leasefs.protocol.wire.AccessGrant;
 import io.leasefs.protocol.wire.ChunkList;
@@ -32,6 +33,7 @@ final class FileLayout {
     private volatile boolean hasStatusChanged;
     private volatile boolean isFileOpen;
     private volatile long modificationTimeMillis;
+    private volatile long writerEpoch;
     private volatile PathTimes pathTimes = PathTimes.UNKNOWN;
 
     /** Returns the grant of the latest chunk list. */
@@ -66,6 +68,10 @@ final class FileLayout {
         return modificationTimeMillis;
     }
 
+    long getWriterEpoch() {
+        return writerEpoch;
+    }
+
     PathTimes getPathTimes() {
         return pathTimes;
     }
@@ -93,6 +99,7 @@ final class FileLayout {
                         (known, added) -> added.endOffset() >= known.endOffset() ? added : known);
             }
         }
+        writerEpoch = ChunkVersion.getWriterEpoch(list.getStatus()).value();
         raiseLength(provenLength);
         modificationTimeMillis = list.getStatus().getModificationTimeMillis();
         isFileOpen = list.getStatus().getIsOpen();

@@ -72,15 +72,21 @@ public final class RequestAdmission {
         }
     }
 
+    /** Makes the readiness check fail, and waits up to {@code timeout} for a load balancer to notice that. */
+    public void announceDrain(Duration timeout) {
+        isDraining = true;
+        if (wasReadinessChecked) {
+            Uninterruptibles.sleepUninterruptibly(Comparators.min(timeout, READINESS_NOTICE_TIME));
+        }
+    }
+
     /**
-     * Makes the readiness check fail, and returns whether the uploads ended within {@code timeout}. New requests are
-     * still served, because ffmpeg would not notice the refusal of a short segment.
+     * Returns whether the uploads ended within {@code timeout}. New requests on open connections are still served, because
+     * ffmpeg would not notice the refusal of a short segment.
      */
     public boolean drainUploads(Duration timeout) {
         isDraining = true;
-        Duration noticeTime = wasReadinessChecked ? Comparators.min(timeout, READINESS_NOTICE_TIME) : Duration.ZERO;
-        Uninterruptibles.sleepUninterruptibly(noticeTime);
-        boolean isDrained = uploadMonitor.enterWhenUninterruptibly(hasNoUploads, timeout.minus(noticeTime));
+        boolean isDrained = uploadMonitor.enterWhenUninterruptibly(hasNoUploads, timeout);
         hasDrainTimedOut = !isDrained;
         if (isDrained || uploadMonitor.enterWhenUninterruptibly(hasNoPredictedUploads, KEY_FRAME_TIMEOUT)) {
             uploadMonitor.leave();

@@ -7,10 +7,15 @@ import java.io.IOException;
 import java.io.Writer;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.regex.Pattern;
 
 /** Writes a directory as HTML. Its links are relative, so that they also work below a signed link and behind a proxy. */
 final class DirectoryPage {
     static final String SECURITY_POLICY = "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'";
+
+    /** Unicode's Bidi_Control characters, which can make "a4pm.exe" look like "aexe.mp4". */
+    private static final Pattern BIDI_CONTROL =
+            Pattern.compile("[\\u061c\\u200e\\u200f\\u202a-\\u202e\\u2066-\\u2069]");
 
     private final Writer writer;
     private final String linkPrefix;
@@ -40,7 +45,7 @@ final class DirectoryPage {
             <h1>%1$s</h1>
             <table>
             <tr><th>Name<th>Bytes<th>Modified<th>State
-            """.formatted(HtmlEscapers.htmlEscaper().escape(path)));
+            """.formatted(HtmlEscapers.htmlEscaper().escape(revealControls(path))));
         if (!path.equals("/")) {
             writer.write("<tr><td><a href=\"%s../\">../</a>\n".formatted(linkPrefix));
         }
@@ -49,14 +54,19 @@ final class DirectoryPage {
     void writeEntry(FileStatus entry) throws IOException {
         String name = entry.getName() + (entry.isDirectory() ? "/" : "");
         String url = linkPrefix + UrlPaths.encodePath(name);
-        String state = entry.isOpen() ? "recording <a href=\"%s?follow\">follow</a>".formatted(url) : "";
-        if (ContentTypes.getContentType(name).equals(ContentTypes.MP4)) {
+        boolean isMp4 = ContentTypes.getContentType(name).equals(ContentTypes.MP4);
+        // A follower cannot seek, so one of MP4 starts at the newest key frame. "play" seeks in the part recorded so
+        // far.
+        String state = entry.isOpen()
+                ? "recording <a href=\"%s?follow%s\">follow</a>".formatted(url, isMp4 ? "&amp;start=end" : "")
+                : "";
+        if (isMp4) {
             state += " <a href=\"%s?indexed\">play</a>".formatted(url);
         }
         writer.write("<tr><td><a href=\"%s\">%s</a><td>%s<td>%s<td>%s\n"
                 .formatted(
                         url,
-                        HtmlEscapers.htmlEscaper().escape(name),
+                        HtmlEscapers.htmlEscaper().escape(revealControls(name)),
                         entry.isDirectory() ? "" : (entry.isLengthLowerBound() ? "at least " : "") + entry.length(),
                         Instant.ofEpochMilli(entry.modificationTimeMillis()).truncatedTo(ChronoUnit.SECONDS),
                         state));
@@ -64,5 +74,11 @@ final class DirectoryPage {
 
     void writeFooter() throws IOException {
         writer.write("</table>\n</html>\n");
+    }
+
+    private static String revealControls(String name) {
+        return BIDI_CONTROL
+                .matcher(name)
+                .replaceAll(match -> "<U+%04X>".formatted((int) match.group().charAt(0)));
     }
 }

@@ -60,7 +60,11 @@ public final class DownloadHandler {
                     client,
                     path,
                     options instanceof ReadOptions.Prefix,
-                    input -> sendFile(exchange, new RequestedPath(client, path), input, options));
+                    input -> sendFile(
+                            exchange,
+                            new RequestedPath(client, path, exchange.getClocks().wallClock()),
+                            input,
+                            options));
             return true;
         } catch (LeaseFsException error) {
             if (error.getCode() == ErrorCode.IS_DIRECTORY) {

@@ -1,10 +1,13 @@
 package io.leasefs.gateway.download;
 
+import com.google.common.collect.Iterables;
 import io.leasefs.client.LeaseFsInputStream;
+import io.leasefs.http.FileVersion;
 import io.leasefs.http.HttpExchange;
 import io.leasefs.http.RequestConditions;
 import io.leasefs.http.Validators;
 import java.io.IOException;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -19,6 +22,7 @@ final class FollowSender {
     /** The end of an unbounded range of a live file is 2^53 - 1, as in RFC 8673. */
     private static final long MAX_LIVE_LENGTH = 1L << 53;
 
+    private static final String LIVE_SUFFIX = "-live";
     private static final int TRANSPORT_STREAM_SYNC_BYTE = 0x47;
 
     private final ScheduledExecutorService timer;
@@ -31,12 +35,12 @@ final class FollowSender {
             HttpExchange exchange, RequestedPath target, String contentType, LeaseFsInputStream input, long offset)
             throws IOException {
         boolean needsLength =
-                offset > input.getKnownLength() || !Set.of("", "bytes=0-").contains(exchange.getHeaderList("Range"));
+                offset > input.getKnownLength() || !Set.of("", "bytes=0-").contains(exchange.getRangeHeader());
         long fileLength = needsLength ? input.resolveLength() : input.getKnownLength();
         if (offset > fileLength) {
             throw RangeSender.createRangeError(exchange, fileLength);
         }
-        Validators validators = selectValidators(exchange, target, input, fileLength);
+        Validators validators = selectValidators(exchange, target, input, offset, fileLength);
         var conditions = new RequestConditions(exchange);
         if (input.isFileOpen()) {
             // A cached response ended when the file closed, and the file has been reopened since.
@@ -104,18 +108,30 @@ final class FollowSender {
     }
 
     /**
-     * The content of a live file does not depend on its current length, so its entity tag contains only the file id.
-     * That tag stays valid for a resumption after the file has closed.
+     * The content of a live file does not depend on its current length, so its entity tag has the length 0. That tag stays valid
+     * for a resumption after the file has closed, unless the bytes before the range have changed.
      */
     private static Validators selectValidators(
-            HttpExchange exchange, RequestedPath target, LeaseFsInputStream input, long length) {
+            HttpExchange exchange, RequestedPath target, LeaseFsInputStream input, long offset, long length)
+            throws IOException {
         Validators current = target.getValidators(input, length);
-        String liveTag = "\"%x-live\"".formatted(input.getFileId());
-        if (namesEntityTag(exchange, liveTag)
-                || (input.isFileOpen() && !namesEntityTag(exchange, current.entityTag()))) {
-            return current.withEntityTag(liveTag);
+        long rangeStart = ByteRange.parse(List.of(exchange.getRangeHeader()), MAX_LIVE_LENGTH).stream()
+                .mapToLong(ByteRange::first)
+                .findFirst()
+                .orElse(0);
+        for (String entityTag : List.of(
+                exchange.getHeader("If-Range"),
+                Iterables.getFirst(new RequestConditions(exchange).listRequiredEntityTags(), ""))) {
+            FileVersion version = FileVersion.parseEntityTag(entityTag);
+            if (version != null
+                    && entityTag.equals(version.formatEntityTag(LIVE_SUFFIX))
+                    && target.hasPrefix(input, version, Math.min(offset + rangeStart, length))) {
+                return current.withEntityTag(entityTag);
+            }
         }
-        return current;
+        return input.isFileOpen() && !namesEntityTag(exchange, current.entityTag())
+                ? current.withEntityTag(target.getVersion(input, 0).formatEntityTag(LIVE_SUFFIX))
+                : current;
     }
 
     private static boolean namesEntityTag(HttpExchange exchange, String entityTag) {

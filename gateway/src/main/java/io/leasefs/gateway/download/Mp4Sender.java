@@ -82,7 +82,7 @@ final class Mp4Sender {
                 exchange,
                 ContentTypes.MP4,
                 index.get().getEndOffset() + sidx.limit(),
-                validators.withEntityTag("\"%x-%x-indexed\"".formatted(input.getFileId(), length)),
+                validators.withEntityTag(target.getVersion(input, length).formatEntityTag("-indexed")),
                 (startOffset, endOffset) -> {
                     input.setExpectedEndOffset(Math.max(0, endOffset - sidx.limit()));
                     return new SplicedFile(input, List.of(new Splice(headerLength, sidx, headerLength)), startOffset);

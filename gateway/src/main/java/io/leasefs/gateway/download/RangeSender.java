@@ -2,6 +2,7 @@ package io.leasefs.gateway.download;
 
 import com.google.common.base.Ascii;
 import io.leasefs.client.LeaseFsInputStream;
+import io.leasefs.http.FileVersion;
 import io.leasefs.http.HttpExchange;
 import io.leasefs.http.HttpStatusException;
 import io.leasefs.http.RequestConditions;
@@ -42,12 +43,40 @@ public final class RangeSender {
     }
 
     /**
+     * Sends a range of the earlier prefix that {@code If-Match} names, with that prefix's tag and length. Returns false for any
+     * other request. S3 clients download in ranges with that header, and could otherwise never finish a growing file.
+     */
+    public static boolean trySendEarlierPrefix(HttpExchange exchange, RequestedPath target, LeaseFsInputStream input)
+            throws IOException {
+        List<String> entityTags = new RequestConditions(exchange).listRequiredEntityTags();
+        FileVersion version = entityTags.size() == 1 ? FileVersion.parseEntityTag(entityTags.getFirst()) : null;
+        if (version == null || exchange.isHeadRequest()) {
+            return false;
+        }
+        Validators validators = Validators.forFile(version, target.getModificationDate(input));
+        String rangeHeader = getSingleRange(exchange, validators);
+        if (rangeHeader.isEmpty()
+                || ByteRange.parse(List.of(rangeHeader), version.length()).isEmpty()) {
+            return false;
+        }
+        if (version.length() > input.getKnownLength()) {
+            input.resolveLength();
+        }
+        if (!target.hasPrefix(input, version, version.length())) {
+            return false;
+        }
+        sendContent(
+                exchange, ContentTypes.getContentType(target.path()), version.length(), validators, openFile(input));
+        return true;
+    }
+
+    /**
      * Sends a range that lies within the proven length, and returns false for any other request. A conditional request
      * must wait for the exact length, because the entity tag depends on it.
      */
     private static boolean trySendProvenRange(HttpExchange exchange, String contentType, LeaseFsInputStream input)
             throws IOException {
-        Matcher range = BOUNDED_RANGE.matcher(exchange.getHeaderList("Range"));
+        Matcher range = BOUNDED_RANGE.matcher(exchange.getRangeHeader());
         if (!range.matches()
                 || CONDITION_HEADERS.stream()
                         .anyMatch(name -> !exchange.getHeader(name).isEmpty())) {
@@ -99,7 +128,7 @@ public final class RangeSender {
 
     /** Returns the empty string if the whole content is to be sent, which HTTP allows for several ranges. */
     static String getSingleRange(HttpExchange exchange, Validators validators) {
-        String header = Ascii.toLowerCase(exchange.getHeaderList("Range"));
+        String header = Ascii.toLowerCase(exchange.getRangeHeader());
         boolean isSingleRange = header.startsWith("bytes=") && !header.contains(",");
         return isSingleRange && new RequestConditions(exchange).permitsRange(validators) ? header : "";
     }

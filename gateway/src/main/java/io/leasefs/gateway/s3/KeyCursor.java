@@ -1,5 +1,7 @@
 package io.leasefs.gateway.s3;
 
+import static io.leasefs.protocol.Utf8Order.compareStrings;
+
 import com.google.common.base.Splitter;
 import com.google.common.collect.Comparators;
 import io.leasefs.client.FileStatus;
@@ -7,6 +9,7 @@ import io.leasefs.client.InodeClient;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.ListingPage;
 import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.Utf8Order;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ErrorCode;
 import java.io.IOException;
@@ -16,7 +19,7 @@ import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Iterates over a bucket's keys in order. A directory's key ends with a slash, so it follows the siblings that extend
+ * Iterates over a bucket's keys in UTF-8 order. A directory's key ends with a slash, so it follows the siblings that extend
  * its name with a lower character: "a.ts" precedes "a/", although a listing has "a" first.
  */
 final class KeyCursor {
@@ -40,7 +43,7 @@ final class KeyCursor {
         this.startAfterKey = startAfterKey;
         this.isRecursive = isRecursive;
         this.pageSize = pageSize;
-        if (startAfterKey.startsWith(prefix) || startAfterKey.compareTo(prefix) < 0) {
+        if (startAfterKey.startsWith(prefix) || compareStrings(startAfterKey, prefix) < 0) {
             levels.push(new Level(prefix.substring(0, prefix.lastIndexOf('/') + 1)));
         }
     }
@@ -53,10 +56,10 @@ final class KeyCursor {
             if (entry == null) {
                 levels.pop();
             } else if (entry.file() == null && isRecursive) {
-                if (entry.key().compareTo(startAfterKey) > 0 || startAfterKey.startsWith(entry.key())) {
+                if (compareStrings(entry.key(), startAfterKey) > 0 || startAfterKey.startsWith(entry.key())) {
                     levels.push(new Level(entry.key()));
                 }
-            } else if (entry.key().compareTo(startAfterKey) > 0) {
+            } else if (compareStrings(entry.key(), startAfterKey) > 0) {
                 return entry;
             }
         }
@@ -66,7 +69,7 @@ final class KeyCursor {
     /** Returns null if the path does not exist or is not valid. */
     private @Nullable ListingPage findPage(String key, String startAfterName, int maxEntryCount) throws IOException {
         try {
-            return new InodeClient(client).listLoggedPage(bucketPath + key, startAfterName, maxEntryCount);
+            return new InodeClient(client).listLoggedPageInUtf8Order(bucketPath + key, startAfterName, maxEntryCount);
         } catch (LeaseFsException error) {
             if (error.getCode() == ErrorCode.NOT_FOUND || error.getCode() == ErrorCode.INVALID_ARGUMENT) {
                 return null;
@@ -78,13 +81,14 @@ final class KeyCursor {
     /** The position in one directory. */
     private final class Level {
         private final String directoryKey;
-        private final PriorityQueue<Entry> entries = new PriorityQueue<>(Comparator.comparing(Entry::key));
+        private final PriorityQueue<Entry> entries =
+                new PriorityQueue<>(Comparator.comparing(Entry::key, Utf8Order::compareStrings));
         private String lastName = "";
         private boolean hasMorePages = true;
 
         Level(String directoryKey) throws IOException {
             this.directoryKey = directoryKey;
-            String startKey = Comparators.max(prefix, startAfterKey);
+            String startKey = Comparators.max(prefix, startAfterKey, Utf8Order::compareStrings);
             if (!startKey.startsWith(directoryKey)) {
                 return;
             }
@@ -105,7 +109,7 @@ final class KeyCursor {
         Entry readEntry() throws IOException {
             // Every unread name, and so its key, follows lastName.
             while (hasMorePages
-                    && (entries.isEmpty() || entries.element().key().compareTo(directoryKey + lastName) > 0)) {
+                    && (entries.isEmpty() || compareStrings(entries.element().key(), directoryKey + lastName) > 0)) {
                 ListingPage page = findPage(directoryKey, lastName, pageSize);
                 if (page == null || !page.isDirectory()) {
                     hasMorePages = false;

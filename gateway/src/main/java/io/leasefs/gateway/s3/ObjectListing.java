@@ -6,13 +6,17 @@ import io.leasefs.client.FileStatus;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.ListingPage;
 import io.leasefs.client.ResolvedListing;
-import io.leasefs.http.Validators;
+import io.leasefs.http.FileVersion;
 import io.leasefs.protocol.S3Names;
+import io.leasefs.protocol.Utf8Order;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.FileHealth;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Answers ListObjectsV2, and ListObjects, which rclone uses by default. */
 record ObjectListing(LeaseFsClient client, String bucket, Map<String, String> parameters, boolean servesPrefixes) {
@@ -39,6 +43,7 @@ record ObjectListing(LeaseFsClient client, String bucket, Map<String, String> pa
         ListingPage page = new ResolvedListing(client, servesPrefixes).listPage(() -> readPage(maxKeyCount));
         List<FileStatus> entries = page.entries();
         boolean isTruncated = page.hasMore();
+        FileStatus marker = entries.isEmpty() && maxKeyCount > 0 ? findDirectoryMarker() : null;
 
         var xml = new XmlDocument("ListBucketResult", true)
                 .addElement("Name", bucket)
@@ -55,7 +60,10 @@ record ObjectListing(LeaseFsClient client, String bucket, Map<String, String> pa
         } else if (isTruncated) {
             xml.addKey("NextMarker", encodeKey(getKey(entries.getLast())));
         }
-        entries.stream().filter(entry -> !entry.isDirectory()).forEach(file -> addObject(xml, file));
+        entries.stream().filter(entry -> !entry.isDirectory()).forEach(file -> addObject(xml, getKey(file), file));
+        if (marker != null) {
+            addObject(xml, prefix, marker);
+        }
         for (FileStatus entry : entries) {
             if (entry.isDirectory()) {
                 xml.openElement("CommonPrefixes")
@@ -63,7 +71,7 @@ record ObjectListing(LeaseFsClient client, String bucket, Map<String, String> pa
                         .closeElement();
             }
         }
-        return isVersion2() ? xml.addElement("KeyCount", entries.size()) : xml;
+        return isVersion2() ? xml.addElement("KeyCount", marker != null ? 1 : entries.size()) : xml;
     }
 
     /** The path of a directory in the result ends with a slash, as its key does. */
@@ -83,6 +91,25 @@ record ObjectListing(LeaseFsClient client, String bucket, Map<String, String> pa
         return new ListingPage(entries, entry != null, true);
     }
 
+    /** Returns the directory that the prefix names, if the listing starts before its key. Without that key, clients take it for missing. */
+    private @Nullable FileStatus findDirectoryMarker() throws IOException {
+        String prefix = getParameter("prefix");
+        if (!prefix.endsWith("/")
+                || ("/" + prefix).contains("//")
+                || Utf8Order.compareStrings(prefix, parseStartAfterKey()) <= 0) {
+            return null;
+        }
+        try {
+            FileStatus status = client.getPrefixStatus("/" + bucket + "/" + prefix);
+            return status.isDirectory() ? status : null;
+        } catch (LeaseFsException error) {
+            if (error.getCode() == ErrorCode.NOT_FOUND || error.getCode() == ErrorCode.INVALID_ARGUMENT) {
+                return null;
+            }
+            throw error;
+        }
+    }
+
     private FileStatus createDirectoryStatus(String key) {
         return new FileStatus(
                 "/" + bucket + "/" + key, 0, true, 0, false, false, false, 0, 0, 0, FileHealth.getDefaultInstance());
@@ -92,14 +119,18 @@ record ObjectListing(LeaseFsClient client, String bucket, Map<String, String> pa
         return entry.path().substring(bucket.length() + 2);
     }
 
-    private void addObject(XmlDocument xml, FileStatus file) {
+    private void addObject(XmlDocument xml, String key, FileStatus file) {
         xml.openElement("Contents")
-                .addKey("Key", encodeKey(getKey(file)))
+                .addKey("Key", encodeKey(key))
                 .addTime("LastModified", file.modificationTimeMillis())
-                .addElement("ETag", Validators.formatEntityTag(file.inodeId(), file.length()))
+                .addElement("ETag", formatEntityTag(file))
                 .addElement("Size", file.length())
                 .addElement("StorageClass", "STANDARD")
                 .closeElement();
+    }
+
+    static String formatEntityTag(FileStatus status) {
+        return new FileVersion(status.inodeId(), status.writerEpoch(), status.length()).formatEntityTag("");
     }
 
     private boolean isVersion2() {

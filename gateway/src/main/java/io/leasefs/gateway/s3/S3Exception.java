@@ -20,7 +20,7 @@ final class S3Exception extends IOException {
         return new S3Exception(
                 HttpStatus.NOT_IMPLEMENTED_501,
                 "NotImplemented",
-                "%s is not implemented. LeaseFS serves ListBuckets, HeadBucket, ListObjects, HeadObject and GetObject"
+                "%s is not implemented. LeaseFS serves ListBuckets, HeadBucket, GetBucketLocation, ListObjects, HeadObject and GetObject"
                         .formatted(feature));
     }
 

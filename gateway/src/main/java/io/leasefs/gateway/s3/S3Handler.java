@@ -19,7 +19,10 @@ import io.leasefs.gateway.download.RangeSender;
 import io.leasefs.gateway.download.RequestedPath;
 import io.leasefs.http.HttpExchange;
 import io.leasefs.http.HttpStatusException;
+import io.leasefs.http.RequestConditions;
+import io.leasefs.http.Validators;
 import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.Utf8Order;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.error.NotFoundException;
 import io.leasefs.protocol.security.Token;
@@ -94,13 +97,23 @@ public final class S3Handler {
         String bucket = parts.size() > 1 ? parts.get(1) : "";
         if (path.equals("/")) {
             checkParameters(parameters, BUCKET_LIST_PARAMETER_NAMES);
-            listBuckets(sharedClient.redeemS3Signature(signature), parameters).sendDocument(exchange);
+            listBuckets(redeemSignature(signature), parameters).sendDocument(exchange);
+        } else if ((parts.size() < 3 || parts.get(2).isEmpty()) && parameters.containsKey("location")) {
+            checkParameters(parameters, Set.of("location"));
+            openBucket(exchange, signature, bucket, true);
+            // An empty constraint means us-east-1.
+            new XmlDocument("LocationConstraint", true).sendDocument(exchange);
         } else if (parts.size() < 3 || parts.get(2).isEmpty()) {
             checkParameters(parameters, exchange.isHeadRequest() ? Set.of() : ObjectListing.PARAMETER_NAMES);
             sendBucket(exchange, signature, bucket, parameters);
         } else {
             checkParameters(parameters, OBJECT_PARAMETER_NAMES);
-            sendObject(exchange, createClient(sharedClient.redeemS3Signature(signature)), path, parameters);
+            RedeemedAccess access = redeemSignature(signature);
+            if (access.getIsBucketMissing()) {
+                throw createNoSuchBucket(bucket);
+            }
+            exchange.enableRangeOnHead();
+            sendObject(exchange, createClient(access), path, parameters);
         }
     }
 
@@ -124,7 +137,7 @@ public final class S3Handler {
         }
         String prefix = parameters.getOrDefault("prefix", "");
         String startAfterName = ContinuationTokens.decodeToken(parameters.getOrDefault("continuation-token", ""));
-        var timesByName = new TreeMap<String, Long>();
+        var timesByName = new TreeMap<String, Long>(Utf8Order::compareStrings);
         // A prefix with a slash matches no bucket, and its signature does not cover the root.
         if (access.getBucketNamesList().contains("") && !prefix.contains("/")) {
             for (FileStatus entry : createClient(access).listDirectory("/")) {
@@ -174,11 +187,11 @@ public final class S3Handler {
             HttpExchange exchange, S3Signature signature, String bucket, boolean listsBucketDirectory)
             throws IOException {
         try {
-            RedeemedAccess access = sharedClient.redeemS3Signature(signature);
+            RedeemedAccess access = redeemSignature(signature);
             LeaseFsClient client = createClient(access);
             // A token whose prefix lies below the bucket is not permitted to list the bucket's directory.
-            boolean isKnownBucket =
-                    exchange.isHeadRequest() && access.getBucketNamesList().contains(bucket);
+            boolean isKnownBucket = (exchange.isHeadRequest() || exchange.hasParameter("location"))
+                    && access.getBucketNamesList().contains(bucket);
             if (bucket.isEmpty()
                     || access.getIsBucketMissing()
                     || (listsBucketDirectory
@@ -201,13 +214,22 @@ public final class S3Handler {
     private void sendObject(HttpExchange exchange, LeaseFsClient client, String path, Map<String, String> parameters)
             throws IOException {
         var noSuchKey = new HttpStatusException(HttpStatus.NOT_FOUND_404, path + " is not a file");
-        if (!FilePath.parse(path).toString().equals(path)) {
+        String normalizedPath = FilePath.parse(path).toString();
+        if (path.equals(normalizedPath + "/")) {
+            FileStatus status = client.getPrefixStatus(normalizedPath);
+            if (status.isDirectory()) {
+                sendDirectoryMarker(exchange, status);
+                return;
+            }
+        }
+        if (!normalizedPath.equals(path)) {
             throw noSuchKey;
         }
         try {
             downloads.sendCurrentFile(exchange, client, path, servesPrefixes, input -> {
                 exchange.setHeader("Cache-Control", "private, no-cache");
-                var target = new RequestedPath(client, path);
+                var target =
+                        new RequestedPath(client, path, exchange.getClocks().wallClock());
                 // S3 clients require Last-Modified, also for a file that may still change within this second.
                 exchange.setHeader(
                         "Last-Modified",
@@ -220,11 +242,35 @@ public final class S3Handler {
                         exchange.setHeader(header, encodeHeaderValue(parameters.get(name)));
                     }
                 });
-                RangeSender.sendFile(exchange, target, input);
+                if (!RangeSender.trySendEarlierPrefix(exchange, target, input)) {
+                    RangeSender.sendFile(exchange, target, input);
+                }
             });
         } catch (LeaseFsException error) {
             throw error.getCode() == ErrorCode.IS_DIRECTORY || error.getCode() == ErrorCode.NOT_DIRECTORY
                     ? noSuchKey
+                    : error;
+        }
+    }
+
+    /** S3 represents a directory by an empty object whose key ends with a slash. */
+    private static void sendDirectoryMarker(HttpExchange exchange, FileStatus directory) throws IOException {
+        exchange.setHeader("Last-Modified", DateGenerator.formatDate(directory.modificationTimeMillis()));
+        if (!new RequestConditions(exchange)
+                .trySendNotModified(new Validators(ObjectListing.formatEntityTag(directory), null))) {
+            exchange.sendBody(HttpStatus.OK_200, "application/x-directory", new byte[0]);
+        }
+    }
+
+    private RedeemedAccess redeemSignature(S3Signature signature) throws IOException {
+        try {
+            return sharedClient.redeemS3Signature(signature);
+        } catch (LeaseFsException error) {
+            throw error.getFailure().getIsAccessKeyUnknown()
+                    ? new S3Exception(
+                            HttpStatus.FORBIDDEN_403,
+                            "InvalidAccessKeyId",
+                            error.getFailure().getMessage())
                     : error;
         }
     }

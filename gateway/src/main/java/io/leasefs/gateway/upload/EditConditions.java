@@ -4,6 +4,7 @@ import io.leasefs.client.FileStatus;
 import io.leasefs.client.InodeClient;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.read.PathTimes;
+import io.leasefs.http.FileVersion;
 import io.leasefs.http.HttpExchange;
 import io.leasefs.http.HttpStatusException;
 import io.leasefs.http.ModificationDate;
@@ -88,14 +89,14 @@ public final class EditConditions {
                 ? new InodeClient(client).readPathTimes(status.path(), status.inodeId())
                 : PathTimes.UNKNOWN;
         return Validators.forFile(
-                status.inodeId(),
-                status.length(),
+                new FileVersion(status.inodeId(), status.writerEpoch(), status.length()),
                 ModificationDate.fromTimes(
                         status.path(),
                         status.isOpen(),
                         status.modificationTimeMillis(),
                         times.changeTimeMillis(),
-                        times.leaderTimeMillis()));
+                        times.leaderTimeMillis(),
+                        conditions.exchange().getClocks().wallClock().instant()));
     }
 
     private static Precondition evaluateConditions(

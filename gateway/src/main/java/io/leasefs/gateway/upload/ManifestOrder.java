@@ -4,6 +4,7 @@ import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.leasefs.http.ArrivalOrder.Arrival;
+import io.leasefs.http.HttpExchange;
 import io.leasefs.http.HttpStatusException;
 import io.leasefs.http.PauseDetector;
 import java.io.IOException;
@@ -28,7 +29,8 @@ final class ManifestOrder {
     private final SetMultimap<String, PendingCreation> creationsByPath =
             MultimapBuilder.hashKeys().hashSetValues().build();
 
-    UploadWriter createInOrder(String path, Arrival arrival, Creation creation) throws IOException {
+    UploadWriter createInOrder(String path, HttpExchange exchange, Creation creation) throws IOException {
+        Arrival arrival = exchange.getArrival();
         var pending = new PendingCreation(arrival.getSequenceNumber(), new CountDownLatch(1));
         synchronized (this) {
             creationsByPath.put(path, pending);
@@ -36,7 +38,8 @@ final class ManifestOrder {
         try {
             arrival.confirmArrival();
             arrival.waitForEarlierArrivals();
-            waitForEarlierCreations(path, pending.sequenceNumber());
+            waitForEarlierCreations(
+                    path, pending.sequenceNumber(), exchange.getClocks().pauses());
             return creation.createWriter();
         } finally {
             synchronized (this) {
@@ -46,17 +49,18 @@ final class ManifestOrder {
         }
     }
 
-    private void waitForEarlierCreations(String path, long sequenceNumber) throws HttpStatusException {
+    private void waitForEarlierCreations(String path, long sequenceNumber, PauseDetector pauses)
+            throws HttpStatusException {
         List<PendingCreation> creations;
         synchronized (this) {
             creations = List.copyOf(creationsByPath.get(path));
         }
-        long deadlineNanos = PauseDetector.PROCESS.getRunningNanos() + MAX_WAIT.toNanos();
+        long deadlineNanos = pauses.getRunningNanos() + MAX_WAIT.toNanos();
         for (PendingCreation other : creations) {
             while (other.sequenceNumber() < sequenceNumber
                     && !Uninterruptibles.awaitUninterruptibly(
-                            other.end(), Duration.ofNanos(deadlineNanos - PauseDetector.PROCESS.getRunningNanos()))) {
-                if (PauseDetector.PROCESS.getRunningNanos() - deadlineNanos >= 0) {
+                            other.end(), Duration.ofNanos(deadlineNanos - pauses.getRunningNanos()))) {
+                if (pauses.getRunningNanos() - deadlineNanos >= 0) {
                     throw new HttpStatusException(
                             HttpStatus.SERVICE_UNAVAILABLE_503,
                             "an earlier upload of %s has waited for the cluster for %d s"

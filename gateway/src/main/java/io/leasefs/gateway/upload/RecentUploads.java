@@ -18,18 +18,20 @@ final class RecentUploads {
     private static final Duration MAX_SEGMENT_UPLOAD_TIME = Duration.ofSeconds(5);
 
     /** One upload. Closing it releases the manifests that wait for it. */
-    record Entry(CompletableFuture<Boolean> release) implements AutoCloseable {
+    record Entry(CompletableFuture<Boolean> creation, CompletableFuture<Boolean> release) implements AutoCloseable {
         /**
          * Starts the timeout, once the file has been created. The creation does not count, because a missing leader
          * delays the manifest too.
          */
-        void startTimeout() {
-            Scheduler.Task timeout = PauseDetector.PROCESS.scheduleTimeout(this::close, MAX_SEGMENT_UPLOAD_TIME);
+        void startTimeout(PauseDetector pauses) {
+            creation.complete(true);
+            Scheduler.Task timeout = pauses.scheduleTimeout(this::close, MAX_SEGMENT_UPLOAD_TIME);
             release.thenRun(timeout::cancel);
         }
 
         @Override
         public void close() {
+            creation.complete(true);
             release.complete(true);
         }
     }
@@ -39,7 +41,7 @@ final class RecentUploads {
 
     Entry addUpload(String path) {
         String key = path + '/' + uploadCount.incrementAndGet();
-        var entry = new Entry(new CompletableFuture<>());
+        var entry = new Entry(new CompletableFuture<>(), new CompletableFuture<>());
         entriesByPathAndNumber.put(key, entry);
         entry.release().thenRun(() -> entriesByPathAndNumber.remove(key));
         return entry;
@@ -47,11 +49,22 @@ final class RecentUploads {
 
     /** Waits for the current uploads in and below the directory of {@code manifestPath}. */
     void waitForSegments(String manifestPath) {
+        for (Entry entry : listSegments(manifestPath)) {
+            entry.release().join();
+        }
+    }
+
+    /** Waits until the leader has created or refused the files of those uploads. */
+    void waitForCreations(String manifestPath) {
+        for (Entry entry : listSegments(manifestPath)) {
+            entry.creation().join();
+        }
+    }
+
+    private List<Entry> listSegments(String manifestPath) {
         String directory = manifestPath.substring(0, manifestPath.lastIndexOf('/'));
         // '0' is the character after '/'.
-        List.copyOf(entriesByPathAndNumber
-                        .subMap(directory + '/', directory + '0')
-                        .values())
-                .forEach(entry -> entry.release().join());
+        return List.copyOf(
+                entriesByPathAndNumber.subMap(directory + '/', directory + '0').values());
     }
 }

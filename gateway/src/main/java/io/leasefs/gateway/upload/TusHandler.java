@@ -9,6 +9,7 @@ import io.leasefs.client.LeaseFsClient;
 import io.leasefs.http.HttpExchange;
 import io.leasefs.http.HttpLimits;
 import io.leasefs.http.HttpStatusException;
+import io.leasefs.http.PauseDetector;
 import io.leasefs.protocol.error.LeaseHeldException;
 import io.leasefs.protocol.error.LeaseLostException;
 import io.leasefs.protocol.security.Token;
@@ -28,12 +29,17 @@ public final class TusHandler {
     private final TusSessions sessions;
 
     public TusHandler(
-            LeaseFsClient sharedClient, ScheduledExecutorService timer, Duration flushInterval, HttpLimits limits) {
+            LeaseFsClient sharedClient,
+            ScheduledExecutorService timer,
+            Duration flushInterval,
+            HttpLimits limits,
+            PauseDetector pauses) {
         this.sessions = new TusSessions(
                 sharedClient,
                 new UploadWriter.FlushSchedule(timer, flushInterval),
                 limits.idleTimeout(),
-                limits.maxRequestCount());
+                limits.maxRequestCount(),
+                pauses);
     }
 
     public void handleRequest(HttpExchange exchange, String path) throws IOException {

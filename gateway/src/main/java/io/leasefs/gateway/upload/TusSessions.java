@@ -38,13 +38,6 @@ final class TusSessions {
     /** A repeated creation is refused for this long, so that the client of the first can send its first request. */
     private static final Duration FIRST_REQUEST_TIMEOUT = Duration.ofSeconds(3);
 
-    private static final Ticker RUNNING_TIME = new Ticker() {
-        @Override
-        public long read() {
-            return PauseDetector.PROCESS.getRunningNanos();
-        }
-    };
-
     /** Identifies an upload. {@code isLive} means that it was created without a length, and is visible as it grows. */
     record Key(
             Token token,
@@ -58,6 +51,7 @@ final class TusSessions {
 
     private final LeaseFsClient sharedClient;
     private final UploadWriter.FlushSchedule flushSchedule;
+    private final PauseDetector pauses;
     private final Cache<Key, TusSession> idleSessions;
 
     /** The live uploads whose URL no request to this gateway has used. Their client may not have received it. */
@@ -67,17 +61,25 @@ final class TusSessions {
             LeaseFsClient sharedClient,
             UploadWriter.FlushSchedule flushSchedule,
             Duration idleTimeout,
-            int maxIdleCount) {
+            int maxIdleCount,
+            PauseDetector pauses) {
+        this.pauses = pauses;
+        var runningTime = new Ticker() {
+            @Override
+            public long read() {
+                return pauses.getRunningNanos();
+            }
+        };
         this.sharedClient = sharedClient;
         this.flushSchedule = flushSchedule;
         this.unusedCreations = CacheBuilder.newBuilder()
                 .maximumSize(maxIdleCount)
-                .ticker(RUNNING_TIME)
+                .ticker(runningTime)
                 .expireAfterWrite(idleTimeout)
                 .build();
         this.idleSessions = CacheBuilder.newBuilder()
                 .maximumSize(maxIdleCount)
-                .ticker(RUNNING_TIME)
+                .ticker(runningTime)
                 .expireAfterWrite(idleTimeout)
                 .removalListener((RemovalNotification<Key, TusSession> removal) -> {
                     if (removal.getCause() != RemovalCause.EXPLICIT) {
@@ -89,9 +91,7 @@ final class TusSessions {
     }
 
     void recordCreation(Key key) {
-        unusedCreations.put(
-                new Target(key.token(), key.id().getPath()),
-                new Creation(key, PauseDetector.PROCESS.getRunningNanos()));
+        unusedCreations.put(new Target(key.token(), key.id().getPath()), new Creation(key, pauses.getRunningNanos()));
     }
 
     private void recordUse(Key key) {
@@ -110,7 +110,7 @@ final class TusSessions {
         var target = new Target(token, path);
         Creation creation = unusedCreations.getIfPresent(target);
         if (creation == null
-                || PauseDetector.PROCESS.getRunningNanos() - creation.nanoTime() < FIRST_REQUEST_TIMEOUT.toNanos()
+                || pauses.getRunningNanos() - creation.nanoTime() < FIRST_REQUEST_TIMEOUT.toNanos()
                 || !unusedCreations.asMap().remove(target, creation)) {
             return false;
         }
@@ -174,11 +174,11 @@ final class TusSessions {
             idleSession.writer().abortFile();
         }
         UploadStatus status = fetchStatus(key, false);
-        long deadlineNanos = PauseDetector.PROCESS.getRunningNanos() + RECOVERY_TIMEOUT.toNanos();
+        long deadlineNanos = pauses.getRunningNanos() + RECOVERY_TIMEOUT.toNanos();
         for (long delayMillis = FIRST_POLL_DELAY.toMillis();
                 status.getState() == UploadStatus.State.RECOVERING;
                 delayMillis = Math.min(2 * delayMillis, MAX_POLL_DELAY_MILLIS)) {
-            if (PauseDetector.PROCESS.getRunningNanos() - deadlineNanos > 0) {
+            if (pauses.getRunningNanos() - deadlineNanos > 0) {
                 throw new HttpStatusException(
                         HttpStatus.SERVICE_UNAVAILABLE_503, key.id().getPath() + " is still in lease recovery");
             }

@@ -13,7 +13,9 @@ import io.leasefs.protocol.wire.Precondition;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
 import org.eclipse.jetty.http.HttpStatus;
 
 /**
@@ -21,6 +23,13 @@ import org.eclipse.jetty.http.HttpStatus;
  * {@code Content-Length}, and any manifest, appears whole or not at all.
  */
 public final class UploadHandler {
+    /** As in WebDAV. ffmpeg passes a header to the requests for its segments, but not a query. */
+    private static final String OVERWRITE_HEADER = "Overwrite";
+
+    private interface CloseCheck {
+        void runCheck() throws IOException;
+    }
+
     private final UploadWriter.FlushSchedule flushSchedule;
     private final RequestAdmission admission;
     private final RecentUploads recentUploads = new RecentUploads();
@@ -54,23 +63,38 @@ public final class UploadHandler {
         boolean isLive = exchange.getHeader("Content-Length").isEmpty();
         try (RecentUploads.Entry entry = recentUploads.addUpload(path)) {
             exchange.getArrival().confirmArrival();
+            CreateFile.Builder request =
+                    createRequest(path).setPublishOnClose(!isLive).setKeepIncomplete(!isLive);
+            boolean shouldOverwrite = exchange.getHeader(OVERWRITE_HEADER).equals("T");
             if (new RequestConditions(exchange).hasEditConditions()) {
-                // The creation succeeds only if the path does not exist, so it needs no precondition.
-                EditConditions.evaluateUpload(exchange, client, path);
+                Precondition precondition = EditConditions.evaluateUpload(exchange, client, path);
+                // A creation without overwrite succeeds only if the path does not exist, so it needs no precondition.
+                if (precondition == null) {
+                    shouldOverwrite = false;
+                } else if (shouldOverwrite) {
+                    request.setPrecondition(precondition);
+                }
             }
-            UploadWriter writer = createWriter(
-                    exchange,
-                    client,
-                    createRequest(path).setPublishOnClose(!isLive).setKeepIncomplete(!isLive));
-            entry.startTimeout();
-            return copyBody(exchange, writer, () -> {});
+            UploadWriter writer = createWriter(exchange, client, request.setOverwrite(shouldOverwrite));
+            entry.startTimeout(exchange.getClocks().pauses());
+            return copyBody(exchange, writer, _ -> {}, () -> {});
         }
     }
 
     private long storeManifest(HttpExchange exchange, LeaseFsClient client, String path) throws IOException {
-        UploadWriter writer =
-                manifestOrder.createInOrder(path, exchange.getArrival(), () -> createManifest(exchange, client, path));
-        return copyBody(exchange, writer, () -> recentUploads.waitForSegments(path));
+        UploadWriter writer = manifestOrder.createInOrder(path, exchange, () -> createManifest(exchange, client, path));
+        RefusedSegments refusedSegments;
+        try {
+            recentUploads.waitForCreations(path);
+            refusedSegments = RefusedSegments.fetchSegments(client, path);
+        } catch (IOException error) {
+            writer.abortFile();
+            throw error;
+        }
+        return copyBody(exchange, writer, refusedSegments::addContent, () -> {
+            refusedSegments.checkManifest();
+            recentUploads.waitForSegments(path);
+        });
     }
 
     private UploadWriter createManifest(HttpExchange exchange, LeaseFsClient client, String path) throws IOException {
@@ -101,7 +125,9 @@ public final class UploadHandler {
                 flushSchedule);
     }
 
-    private long copyBody(HttpExchange exchange, UploadWriter writer, Runnable beforeClose) throws IOException {
+    private long copyBody(
+            HttpExchange exchange, UploadWriter writer, Consumer<ByteBuffer> contentListener, CloseCheck beforeClose)
+            throws IOException {
         boolean isLive = exchange.getContentLength() < 0;
         try (var predictor = new KeyFramePredictor(admission::addPredictedUploads)) {
             writer.receiveBody(exchange, new HttpExchange.BodyConsumer() {
@@ -112,6 +138,7 @@ public final class UploadHandler {
                     if (isLive && admission.isDraining() && predictor.scanBytes(bytes, System.nanoTime())) {
                         isResetDue = admission.hasDrainTimedOut();
                     }
+                    contentListener.accept(bytes);
                     writer.writeBytes(bytes);
                 }
 
@@ -124,7 +151,7 @@ public final class UploadHandler {
                     }
                 }
             });
-            beforeClose.run();
+            beforeClose.runCheck();
             writer.completeFile();
             return writer.getFlushedLength();
         } catch (IOException | RuntimeException error) {
@@ -137,6 +164,9 @@ public final class UploadHandler {
     private static void validateRequest(HttpExchange exchange) throws HttpStatusException {
         exchange.getParameters(UploadFeed.PARAMETER);
         UploadRequests.checkNamesFile(exchange);
+        if (!Set.of("", "T", "F").contains(exchange.getHeader(OVERWRITE_HEADER))) {
+            throw new HttpStatusException(HttpStatus.BAD_REQUEST_400, "the header Overwrite must be T or F");
+        }
         if (!exchange.getHeader("Content-Range").isEmpty()) {
             throw new HttpStatusException(HttpStatus.BAD_REQUEST_400, "an upload must not have a Content-Range header");
         }

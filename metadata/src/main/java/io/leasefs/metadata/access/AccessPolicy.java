@@ -49,6 +49,8 @@ public final class AccessPolicy {
                                 ? new ToDirectory(request.getList().getDirectoryId())
                                 : new ToPath(READ, request.getList().getPath()));
             case LIST_CHUNKS -> List.of(getChunkListAccess(request.getListChunks()));
+            case LIST_REFUSED_CREATIONS ->
+                List.of(new ToPath(RECORD, request.getListRefusedCreations().getDirectoryPath()));
             case LIST_TRASH -> List.of(new ToPath(READ, request.getListTrash().getPath()));
             case RETENTION_PATH -> List.of(new ToPathStatus(request.getRetentionPath()));
             case ALLOCATE -> List.of(new ToLease(request.getAllocate().getLease()));

@@ -15,6 +15,7 @@ import io.leasefs.protocol.security.ClusterSecrets;
 import io.leasefs.protocol.security.Permission;
 import io.leasefs.protocol.wire.CreateReadLink;
 import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.ReadDelegation;
 import io.leasefs.protocol.wire.RedeemReadLink;
@@ -26,6 +27,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Signs and verifies {@link ReadDelegation}s. Each token has a signing key, which only metadata servers can compute:
@@ -104,6 +106,13 @@ final class Delegations {
     }
 
     RedeemedAccess redeemS3Signature(MetadataState state, S3Signature signature) throws LeaseFsException {
+        if (findToken(state, signature.getAccessKeyId()) == null) {
+            throw LeaseFsException.fromFailure(Failure.newBuilder()
+                    .setCode(ErrorCode.UNAUTHENTICATED)
+                    .setMessage("the access key id names an unknown or revoked token")
+                    .setIsAccessKeyUnknown(true)
+                    .build());
+        }
         TokenEntry token = findSigner(state, signature.getAccessKeyId());
         if (!SignedS3Request.isAuthentic(
                 signature, createS3Credentials(state, token).getSecretAccessKey())) {
@@ -113,16 +122,19 @@ final class Delegations {
         Authorizer.checkPermission(token, Permission.READ);
         SignedS3Request request = SignedS3Request.parseSignature(signature, wallClock.getAsLong());
         checkExpiry(request.expiryMillis());
+        FilePath path = request.path();
+        RedeemedAccess.Builder access = createAccess(
+                        state,
+                        token,
+                        path,
+                        request.isObject() ? ReadDelegation.Scope.FILE : ReadDelegation.Scope.LISTING)
+                .setIsBucketMissing(!path.isRoot()
+                        && token.coversPath(path)
+                        && !(state.getNamespace().findPath(path.getPrefix(1)) instanceof DirectoryInode));
         if (request.isObject()) {
-            return createAccess(state, token, request.path(), ReadDelegation.Scope.FILE)
-                    .build();
+            return access.build();
         }
-        FilePath directory = request.path();
-        return createAccess(state, token, directory, ReadDelegation.Scope.LISTING)
-                .setIsBucketMissing(!directory.isRoot()
-                        && token.coversPath(directory)
-                        && !(state.getNamespace().findPath(directory.getPrefix(1)) instanceof DirectoryInode))
-                .addAllBucketNames(token.prefixes().stream()
+        return access.addAllBucketNames(token.prefixes().stream()
                         .map(prefix -> prefix.isRoot() ? "" : prefix.names().getFirst())
                         .distinct()
                         .sorted()
@@ -206,10 +218,14 @@ final class Delegations {
         return token;
     }
 
-    private static TokenEntry findSigner(MetadataState state, String tokenName) throws LeaseFsException {
-        TokenEntry token = tokenName.equals(TokenTable.ROOT_TOKEN_NAME)
+    private static @Nullable TokenEntry findToken(MetadataState state, String tokenName) {
+        return tokenName.equals(TokenTable.ROOT_TOKEN_NAME)
                 ? Authorizer.ROOT_TOKEN
                 : state.getTokens().findTokenByName(tokenName);
+    }
+
+    private static TokenEntry findSigner(MetadataState state, String tokenName) throws LeaseFsException {
+        TokenEntry token = findToken(state, tokenName);
         if (token == null || state.getTokens().getSigningSalt().isEmpty()) {
             throw createInvalidSignature();
         }
@@ -245,7 +261,6 @@ final class Delegations {
         }
     }
 
-    /** One message for all causes, so that a caller without a token learns no token's name. */
     private static LeaseFsException createInvalidSignature() {
         return LeaseFsException.create(
                 ErrorCode.UNAUTHENTICATED,

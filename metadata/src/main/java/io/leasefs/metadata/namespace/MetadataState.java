@@ -91,6 +91,7 @@ public final class MetadataState {
         listeners.add(unfencedChunks);
         tokens.setSigningSalt(header.getSigningSalt());
         holdsToLoad = header.getHoldsList();
+        header.getRefusedCreationsList().forEach(namespace.getRefusedCreations()::addRecord);
     }
 
     /** Returns the state before the first entry: an empty root directory. */
@@ -156,6 +157,7 @@ public final class MetadataState {
                 .setSigningSalt(tokens.getSigningSalt())
                 .addAllSalvagedRanges(salvagedRanges.encodeRanges())
                 .addAllHolds(namespace.getHolds().getHolds())
+                .addAllRefusedCreations(namespace.getRefusedCreations().getRecords())
                 .build();
         return new StateSnapshot(header, sessions.encodeSessions(), namespace.takeSnapshot());
     }

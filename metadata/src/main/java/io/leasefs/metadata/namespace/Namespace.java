@@ -17,6 +17,7 @@ import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.DeletionCause;
 import io.leasefs.protocol.wire.Precondition;
+import io.leasefs.protocol.wire.RefusedCreation;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import java.time.Instant;
@@ -45,6 +46,7 @@ public final class Namespace {
     private final SubtreeCounts policyCounts = new SubtreeCounts(this::getInode);
     private final SubtreeCounts holdCounts = new SubtreeCounts(this::getInode);
     private final HoldTable holds = new HoldTable(this, holdCounts);
+    private final RefusedCreations refusedCreations = new RefusedCreations(this);
     private final IdAllocator idAllocator;
     private final StateListener listener;
     private final Supplier<TrashEditor> trashEditor;
@@ -112,6 +114,10 @@ public final class Namespace {
 
     public HoldTable getHolds() {
         return holds;
+    }
+
+    public RefusedCreations getRefusedCreations() {
+        return refusedCreations;
     }
 
     public TrashIndex getTrash() {
@@ -255,7 +261,7 @@ public final class Namespace {
         }
     }
 
-    /** Checks that a file can be created at the path of {@code request}. */
+    /** Checks that a file can be created at the path of {@code request}, and records a refusal because of another file. */
     Target findFileTarget(CreateFile request) throws LeaseFsException {
         FilePath path = FilePath.parse(request.getPath());
         Target target = findTarget(path, request.getCreateParents());
@@ -263,6 +269,12 @@ public final class Namespace {
             checkPrecondition(path, target.inode(), request.getPrecondition());
         }
         if (target.inode() != null && !request.getOverwrite() && !request.getReplaceManifest()) {
+            if (logFormatVersion >= LogFormat.VERSION_8 && target.inode() instanceof FileInode file) {
+                refusedCreations.addRecord(RefusedCreation.newBuilder()
+                        .setPath(path.toString())
+                        .setFileId(file.id())
+                        .build());
+            }
             throw createAlreadyExists(path);
         }
         if (target.inode() instanceof DirectoryInode) {

@@ -2,6 +2,7 @@ package io.leasefs.metadata.rpc;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterators;
 import io.leasefs.metadata.log.EditBatcher;
 import io.leasefs.metadata.namespace.DirectoryInode;
 import io.leasefs.metadata.namespace.FileInode;
@@ -9,6 +10,7 @@ import io.leasefs.metadata.namespace.Inode;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.namespace.Namespace;
 import io.leasefs.metadata.namespace.SealedExtents;
+import io.leasefs.metadata.namespace.Utf8OrderIterator;
 import io.leasefs.metadata.storage.StorageManager;
 import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.protocol.ChunkVersion;
@@ -21,13 +23,14 @@ import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.InodeStatus;
 import io.leasefs.protocol.wire.ListChunks;
 import io.leasefs.protocol.wire.ListDirectory;
+import io.leasefs.protocol.wire.ListRefusedCreations;
 import io.leasefs.protocol.wire.OpenChunk;
+import io.leasefs.protocol.wire.RefusedCreationPage;
 import io.leasefs.protocol.wire.SealedChunk;
 import io.leasefs.protocol.wire.ServerEndpoint;
 import io.leasefs.protocol.wire.StatEntry;
 import io.leasefs.protocol.wire.TokenPage;
 import io.leasefs.protocol.wire.TokenRecord;
-import it.unimi.dsi.fastutil.longs.LongIterator;
 import java.util.Iterator;
 
 /** Answers reads from the applied state, each in bounded time. The caller has passed a read barrier. */
@@ -76,15 +79,17 @@ final class NamespaceReader {
             return page.addEntries(describeInode(inode, request.getIncludeHealth()))
                     .build();
         }
-        LongIterator childIds = directory.iterateChildIdsAfter(request.getStartAfterName());
+        Iterator<Inode> children = request.getIsUtf8Order()
+                ? new Utf8OrderIterator(namespace, directory, request.getStartAfterName())
+                : Iterators.transform(directory.iterateChildIdsAfter(request.getStartAfterName()), namespace::getInode);
         int maxEntryCount = limitPageSize(request.getMaxEntryCount(), MAX_PAGE_ENTRIES);
         int examinedChunkCount = 0;
-        while (childIds.hasNext() && page.getEntriesCount() < maxEntryCount && examinedChunkCount < MAX_HEALTH_CHUNKS) {
-            InodeStatus entry = describeInode(namespace.getInode(childIds.nextLong()), request.getIncludeHealth());
+        while (children.hasNext() && page.getEntriesCount() < maxEntryCount && examinedChunkCount < MAX_HEALTH_CHUNKS) {
+            InodeStatus entry = describeInode(children.next(), request.getIncludeHealth());
             page.addEntries(entry);
             examinedChunkCount += entry.getHealth().getChunkCount();
         }
-        return page.setIsDirectory(true).setHasMore(childIds.hasNext()).build();
+        return page.setIsDirectory(true).setHasMore(children.hasNext()).build();
     }
 
     ChunkList listChunks(ListChunks request) throws LeaseFsException {
@@ -111,6 +116,10 @@ final class NamespaceReader {
         }
         file.getOpenChunks().forEach(chunk -> list.addOpenChunks(describeOpenChunk(file, chunk)));
         return list.build();
+    }
+
+    RefusedCreationPage listRefusedCreations(ListRefusedCreations request) throws LeaseFsException {
+        return namespace.getRefusedCreations().listPaths(request);
     }
 
     TokenPage listTokens(String startAfterName) {
@@ -186,7 +195,10 @@ final class NamespaceReader {
                 .setName(inode.name())
                 .setModificationTimeMillis(inode.modificationTimeMillis());
         if (!(inode instanceof FileInode file)) {
-            return status.setIsDirectory(true).build();
+            return status.setIsDirectory(true)
+                    .setLinkChangeTimeMillis(
+                            inode instanceof DirectoryInode directory ? directory.changeTimeMillis() : 0)
+                    .build();
         }
         if (includeHealth) {
             status.setHealth(storage.getLocationReader().computeHealth(file));
@@ -196,6 +208,7 @@ final class NamespaceReader {
                 .setIsRecovering(file.isRecovering())
                 .setIsEndUnproven(file.isEndUnproven())
                 .setEpoch(file.epoch())
+                .setLinkChangeTimeMillis(file.changeTimeMillis())
                 .setChunkCount(file.chunkCount())
                 .setChunkSizeBytes(chunkSizeBytes)
                 .build();

@@ -95,6 +95,11 @@ final class RequestHandler {
             case STAT_ENTRY ->
                 answerRead(caller, response -> response.setStatus(reader.getEntryStatus(request.getStatEntry())));
             case LIST -> answerRead(caller, response -> response.setListing(reader.listDirectory(request.getList())));
+            case LIST_REFUSED_CREATIONS ->
+                answerRead(
+                        caller,
+                        response -> response.setRefusedCreationPage(
+                                reader.listRefusedCreations(request.getListRefusedCreations())));
             case LIST_CHUNKS ->
                 answerRead(caller, response -> response.setChunkList(reader.listChunks(request.getListChunks())));
             case LIST_TRASH ->

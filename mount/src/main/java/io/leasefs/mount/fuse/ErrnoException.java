@@ -7,6 +7,7 @@ public final class ErrnoException extends IOException {
     public static final int ENOENT = 2;
     public static final int EIO = 5;
     public static final int EACCES = 13;
+    public static final int EINVAL = 22;
     public static final int ENAMETOOLONG = 36;
 
     /** The kernel answers it by resolving the path again, once, if the system call has a path. */
@@ -19,7 +20,7 @@ public final class ErrnoException extends IOException {
         this.errno = errno;
     }
 
-    int getErrno() {
+    public int getErrno() {
         return errno;
     }
 }

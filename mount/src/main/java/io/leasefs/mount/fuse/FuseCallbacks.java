@@ -1,7 +1,6 @@
 package io.leasefs.mount.fuse;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -10,6 +9,7 @@ import io.leasefs.mount.fuse.FuseOperations.Attributes;
 import io.leasefs.mount.fuse.FuseOperations.DirectoryEntry;
 import io.leasefs.mount.fuse.FuseOperations.FileHandle;
 import io.leasefs.mount.fuse.FuseOperations.KernelFile;
+import io.leasefs.protocol.FilePath;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -20,25 +20,29 @@ import java.lang.invoke.MethodHandles;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Translates libfuse's callbacks into {@link FuseOperations}. The offsets are those of the C structs on x86-64. */
 final class FuseCallbacks {
     /** The members of {@code fuse_lowlevel_ops}, up to the last one that is used. */
-    private static final int OPERATION_COUNT = 23;
+    private static final int OPERATION_COUNT = 25;
 
     private static final int MAX_READ_BYTES = 1 << 20;
     private static final int MAX_NAME_BYTES = 4096;
     private static final int STAT_BYTES = 144;
-    private static final int EFAULT = 14;
+    private static final int STATVFS_BYTES = 112;
+    private static final int BLOCK_BYTES = 4096;
 
     private static final int ENTRY_BYTES = 176;
     private static final int ENTRY_STAT_OFFSET = 16;
-    private static final int BUFFER_VECTOR_BYTES = 64;
+    /** A {@code fuse_out_header} and a {@code fuse_notify_store_out}. */
+    private static final int STORE_HEADER_BYTES = 40;
 
-    private static final MemoryLayout FILE_INFO = ADDRESS.withTargetLayout(MemoryLayout.sequenceLayout(3, JAVA_LONG));
+    private static final int NOTIFY_STORE = 4;
+
+    private static final MemoryLayout FILE_INFO = ADDRESS.withTargetLayout(MemoryLayout.sequenceLayout(4, JAVA_LONG));
     private static final int FILE_FLAGS_OFFSET = 4;
     private static final int FILE_HANDLE_OFFSET = 16;
+    private static final int FILE_LOCK_OWNER_OFFSET = 24;
     private static final int DIRECT_IO_FLAG = 1 << 1;
     private static final int KEEP_CACHE_FLAG = 1 << 2;
 
@@ -87,6 +91,7 @@ final class FuseCallbacks {
         setCallback(table, 20, "openDirectory", JAVA_LONG, FILE_INFO);
         setCallback(table, 21, "readDirectory", JAVA_LONG, JAVA_LONG, JAVA_LONG, FILE_INFO);
         setCallback(table, 22, "closeDirectory", JAVA_LONG, FILE_INFO);
+        setCallback(table, 24, "getCapacity", JAVA_LONG);
         return table;
     }
 
@@ -138,36 +143,35 @@ final class FuseCallbacks {
         });
     }
 
+    /**
+     * Only a store of bytes raises a length. The kernel raises it before it copies them, so a store from the null address
+     * fails with EFAULT after that, and changes no page. libfuse's function for a store would print that error.
+     */
     private KernelFile createKernelFile(Arena arena, long nodeId) {
-        return new KernelFile() {
-            @Override
-            public void dropPages() throws IOException {
-                checkNotification(library.invalidateNode.callWith(session, nodeId, 0L, 0L), nodeId);
-            }
-
-            // Only a store of bytes raises a length. The kernel raises it before it copies them, so a store from the
-            // null
-            // address fails with EFAULT after that, and changes no page.
-            @Override
-            public void raiseLength(long length, @Nullable Byte lastByte) throws IOException {
-                MemorySegment source = lastByte == null ? MemorySegment.NULL : arena.allocateFrom(JAVA_BYTE, lastByte);
-                MemorySegment buffers = arena.allocate(BUFFER_VECTOR_BYTES, Long.BYTES);
-                buffers.set(JAVA_LONG, 0, 1); // count
-                buffers.set(JAVA_LONG, 24, 1); // buf[0].size
-                buffers.set(ADDRESS, 40, source); // buf[0].mem
-                long result = library.storeBytes.callWith(session, nodeId, length - 1, buffers, 0);
-                if (lastByte != null || result != -EFAULT) {
-                    checkNotification(result, nodeId);
-                }
-            }
+        return length -> {
+            MemorySegment header = arena.allocate(STORE_HEADER_BYTES, Long.BYTES);
+            header.set(JAVA_INT, 0, STORE_HEADER_BYTES + 1); // len
+            header.set(JAVA_INT, 4, NOTIFY_STORE); // error
+            header.set(JAVA_LONG, 16, nodeId); // nodeid
+            header.set(JAVA_LONG, 24, length - 1); // offset
+            header.set(JAVA_INT, 32, 1); // size
+            MemorySegment vector = arena.allocateFrom(JAVA_LONG, header.address(), STORE_HEADER_BYTES, 0, 1);
+            library.writeVector.callWith((int) library.getDevice.callWith(session), vector, 2);
         };
     }
 
-    private static void checkNotification(long result, long nodeId) throws IOException {
-        if (result != 0) {
-            throw new IOException(
-                    "the kernel refused a notification for node %d with errno %d".formatted(nodeId, -result));
-        }
+    void getCapacity(long request, long nodeId) {
+        answerRequest(request, arena -> {
+            FuseOperations.Capacity capacity = operations.getCapacity();
+            MemorySegment statvfs = arena.allocate(STATVFS_BYTES, Long.BYTES);
+            statvfs.set(JAVA_LONG, 0, BLOCK_BYTES); // f_bsize
+            statvfs.set(JAVA_LONG, 8, BLOCK_BYTES); // f_frsize
+            statvfs.set(JAVA_LONG, 16, capacity.totalBytes() / BLOCK_BYTES); // f_blocks
+            statvfs.set(JAVA_LONG, 24, capacity.freeBytes() / BLOCK_BYTES); // f_bfree
+            statvfs.set(JAVA_LONG, 32, capacity.availableBytes() / BLOCK_BYTES); // f_bavail
+            statvfs.set(JAVA_LONG, 80, FilePath.MAX_NAME_BYTES); // f_namemax
+            library.replyCapacity.callWith(request, statvfs);
+        });
     }
 
     void openFile(long request, long nodeId, MemorySegment fileInfo) {
@@ -185,7 +189,9 @@ final class FuseCallbacks {
         answerRequest(request, arena -> {
             MemorySegment bytes = arena.allocate(sizeBytes, 4096);
             ByteBuffer target = bytes.asByteBuffer();
-            operations.readFile(getHandleId(fileInfo), offset, target);
+            // Only a direct read has a lock owner.
+            boolean fillsPageCache = fileInfo.get(JAVA_LONG, FILE_LOCK_OWNER_OFFSET) == 0;
+            operations.readFile(getHandleId(fileInfo), offset, target, fillsPageCache);
             library.replyBytes.callWith(request, bytes, (long) target.position());
         });
     }
@@ -261,10 +267,14 @@ final class FuseCallbacks {
         stat.set(JAVA_LONG, 48, attributes.length()); // st_size
         stat.set(JAVA_LONG, 56, MAX_READ_BYTES); // st_blksize
         stat.set(JAVA_LONG, 64, Math.ceilDiv(attributes.length(), 512)); // st_blocks
-        for (int offset = 72; offset <= 104; offset += 16) { // st_atim, st_mtim and st_ctim
-            stat.set(JAVA_LONG, offset, Math.floorDiv(attributes.modificationTimeMillis(), 1000));
-            stat.set(JAVA_LONG, offset + 8, Math.floorMod(attributes.modificationTimeMillis(), 1000) * 1_000_000L);
-        }
+        fillTime(stat, 72, attributes.modificationTimeMillis()); // st_atim
+        fillTime(stat, 88, attributes.modificationTimeMillis()); // st_mtim
+        fillTime(stat, 104, attributes.changeTimeMillis()); // st_ctim
+    }
+
+    private static void fillTime(MemorySegment stat, int offset, long timeMillis) {
+        stat.set(JAVA_LONG, offset, Math.floorDiv(timeMillis, 1000));
+        stat.set(JAVA_LONG, offset + 8, Math.floorMod(timeMillis, 1000) * 1_000_000L);
     }
 
     private static long getHandleId(MemorySegment fileInfo) {

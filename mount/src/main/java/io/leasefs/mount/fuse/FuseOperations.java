@@ -16,24 +16,28 @@ public interface FuseOperations {
      *
      * @param inodeNumber what {@code stat} shows, which need not be unique among nodes
      */
-    record Attributes(long nodeId, long inodeNumber, boolean isDirectory, long length, long modificationTimeMillis) {}
+    record Attributes(
+            long nodeId,
+            long inodeNumber,
+            boolean isDirectory,
+            long length,
+            long modificationTimeMillis,
+            long changeTimeMillis) {}
+
+    record Capacity(long totalBytes, long freeBytes, long availableBytes) {}
 
     /** An open file. If it {@code isCached}, the kernel keeps its bytes in the page cache, and they must never change. */
     record FileHandle(long handleId, boolean isCached) {}
 
     /** The kernel's state of one node. */
     interface KernelFile {
-        /** Drops the cached pages, after the reads that are filling them. */
-        void dropPages() throws IOException;
 
         /**
          * Raises the length, and makes the kernel ignore the attributes in its replies to all earlier requests. A reply alone is
          * not enough: the kernel ignores it if it applied another since the request, even an older one, whose length {@code
          * lseek} then returns.
-         *
-         * @param lastByte null if it is unknown
          */
-        void raiseLength(long length, @Nullable Byte lastByte) throws IOException;
+        void raiseLength(long length);
     }
 
     record DirectoryEntry(String name, long inodeNumber, boolean isDirectory) {}
@@ -48,8 +52,12 @@ public interface FuseOperations {
 
     FileHandle openFile(long nodeId, KernelFile kernelFile) throws IOException;
 
-    /** Fills {@code target} from {@code offset} on. For a cached file, it has bytes remaining afterwards only if the file ended. */
-    void readFile(long handleId, long offset, ByteBuffer target) throws IOException;
+    /**
+     * Fills {@code target} from {@code offset} on. For a cached file, it has bytes remaining afterwards only if the file ended.
+     *
+     * @param fillsPageCache whether the kernel keeps the bytes, which {@code mmap} and {@code sendfile} cause for any handle
+     */
+    void readFile(long handleId, long offset, ByteBuffer target, boolean fillsPageCache) throws IOException;
 
     void closeFile(long handleId);
 
@@ -61,4 +69,6 @@ public interface FuseOperations {
     DirectoryEntry getDirectoryEntry(long handleId, long index) throws IOException;
 
     void closeDirectory(long handleId);
+
+    Capacity getCapacity();
 }

@@ -2,13 +2,19 @@ package io.leasefs.mount.fuse;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Splitter;
+import com.google.common.escape.Escaper;
+import com.google.common.escape.Escapers;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
@@ -23,22 +29,32 @@ public final class FuseSession {
     private static final int FUSE_ARGS_BYTES = 24;
     private static final int FUSE_BUF_BYTES = 64;
     private static final int EINTR = 4;
+    private static final Escaper MOUNT_POINT_ESCAPER = Escapers.builder()
+            .addEscape(' ', "\\040")
+            .addEscape('\t', "\\011")
+            .addEscape('\n', "\\012")
+            .addEscape('\\', "\\134")
+            .build();
 
     private final LibFuse library;
     private final long session;
+    private final Path directory;
+    private final Optional<String> deviceNumber;
     private final CountDownLatch unmounted = new CountDownLatch(1);
     private final AtomicInteger idleThreadCount = new AtomicInteger();
 
     /** The {@code fuse_buf} of each thread that has ended. libfuse has no function that frees its memory. */
     private final Queue<MemorySegment> unusedBuffers = new ConcurrentLinkedQueue<>();
 
-    private FuseSession(LibFuse library, long session) {
+    private FuseSession(LibFuse library, long session, Path directory) throws IOException {
+        this.directory = directory;
+        this.deviceNumber = findDeviceNumber(directory);
         this.library = library;
         this.session = session;
     }
 
     /**
-     * Mounts {@code operations} on {@code directory}.
+     * Mounts {@code operations} on {@code directory}, which must be a real path.
      *
      * @param allowsOtherUsers whether users other than this process's may read
      * @param errorListener gets each failure that a program sees as EIO
@@ -49,7 +65,7 @@ public final class FuseSession {
         var library = new LibFuse();
         var callbacks = new FuseCallbacks(library, operations, errorListener);
         MemorySegment table = callbacks.createOperationTable();
-        String options = "ro,fsname=leasefs,subtype=leasefs" + (allowsOtherUsers ? ",allow_other" : "");
+        String options = "ro,noexec,fsname=leasefs,subtype=leasefs" + (allowsOtherUsers ? ",allow_other" : "");
         MemorySegment arguments = createArguments(List.of("leasefs", "-o", options));
         long session = library.createSession.callWith(arguments, table, table.byteSize(), 0L);
         UnmountProcess unmountProcess = UnmountProcess.startProcess(directory);
@@ -59,7 +75,7 @@ public final class FuseSession {
             throw new IOException("cannot mount on " + directory);
         }
         callbacks.setSession(session);
-        var mounted = new FuseSession(library, session);
+        var mounted = new FuseSession(library, session, directory);
         mounted.startThread();
         return mounted;
     }
@@ -69,9 +85,26 @@ public final class FuseSession {
         unmounted.await();
     }
 
-    /** Detaches the mount, also while files are open. The process must exit afterwards. */
-    public void unmountDirectory() {
-        library.unmountSession.callWith(session);
+    /**
+     * Detaches the mount, also while files are open. The process must exit afterwards. libfuse unmounts by path, so this
+     * does nothing if another mount has taken the directory.
+     */
+    public void unmountDirectory() throws IOException {
+        if (findDeviceNumber(directory).equals(deviceNumber)) {
+            library.unmountSession.callWith(session);
+        }
+    }
+
+    /** Returns the device of the topmost mount on {@code directory}. Unlike a stat, it sends no request to that mount. */
+    private static Optional<String> findDeviceNumber(Path directory) throws IOException {
+        String mountPoint = MOUNT_POINT_ESCAPER.escape(directory.toString());
+        return Splitter.on('\n')
+                .omitEmptyStrings()
+                .splitToStream(new String(Files.readAllBytes(Path.of("/proc/self/mountinfo")), UTF_8))
+                .map(Splitter.on(' ')::splitToList)
+                .filter(fields -> fields.get(4).equals(mountPoint))
+                .map(fields -> fields.get(2))
+                .reduce((_, later) -> later);
     }
 
     /** Returns a {@code fuse_args}. */

@@ -14,13 +14,15 @@ import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.SymbolLookup;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodType;
+import java.util.List;
 
 /**
  * The functions of libfuse 3's low-level API. The Java bindings of FUSE offer only the API that is based on paths, which
  * cannot tell a replaced file from its successor. See journal/mount.md.
  */
 final class LibFuse {
-    private static final String LIBRARY_NAME = "libfuse3.so.3";
+    /** The soname changed in libfuse 3.17. The functions and structs that the mount uses did not. */
+    private static final List<String> LIBRARY_NAMES = List.of("libfuse3.so.3", "libfuse3.so.4");
 
     /** A C function. A pointer that Java never dereferences is a {@code long}. */
     record Function(MethodHandle handle) {
@@ -47,8 +49,9 @@ final class LibFuse {
     final Function replyOpen;
     final Function replyBytes;
     final Function addDirectoryEntry;
-    final Function storeBytes;
-    final Function invalidateNode;
+    final Function replyCapacity;
+    final Function getDevice;
+    final Function writeVector;
 
     private final SymbolLookup library;
 
@@ -57,11 +60,7 @@ final class LibFuse {
         if (!platform.equals("Linux amd64")) {
             throw new IOException("a mount needs Linux on x86-64, not " + platform);
         }
-        try {
-            library = SymbolLookup.libraryLookup(LIBRARY_NAME, Arena.global());
-        } catch (IllegalArgumentException error) {
-            throw new IOException("a mount needs %s; install the package fuse3".formatted(LIBRARY_NAME), error);
-        }
+        library = loadLibrary();
         createSession = findFunction("fuse_session_new", JAVA_LONG, ADDRESS, ADDRESS, JAVA_LONG, JAVA_LONG);
         mountSession = findFunction("fuse_session_mount", JAVA_INT, JAVA_LONG, ADDRESS);
         unmountSession = findFunction("fuse_session_unmount", FunctionDescriptor.ofVoid(JAVA_LONG));
@@ -73,12 +72,24 @@ final class LibFuse {
         replyAttributes = findFunction("fuse_reply_attr", JAVA_INT, JAVA_LONG, ADDRESS, JAVA_DOUBLE);
         replyOpen = findFunction("fuse_reply_open", JAVA_INT, JAVA_LONG, ADDRESS);
         replyBytes = findFunction("fuse_reply_buf", JAVA_INT, JAVA_LONG, ADDRESS, JAVA_LONG);
-        storeBytes = findFunction(
-                "fuse_lowlevel_notify_store", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_INT);
-        invalidateNode =
-                findFunction("fuse_lowlevel_notify_inval_inode", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG);
+        replyCapacity = findFunction("fuse_reply_statfs", JAVA_INT, JAVA_LONG, ADDRESS);
+        getDevice = findFunction("fuse_session_fd", JAVA_INT, JAVA_LONG);
+        writeVector = findFunction("writev", JAVA_LONG, JAVA_INT, ADDRESS, JAVA_INT);
         addDirectoryEntry = findFunction(
                 "fuse_add_direntry", JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, ADDRESS, ADDRESS, JAVA_LONG);
+    }
+
+    private static SymbolLookup loadLibrary() throws IOException {
+        var failure = new IOException(
+                "a mount needs %s; install the package fuse3".formatted(String.join(" or ", LIBRARY_NAMES)));
+        for (String name : LIBRARY_NAMES) {
+            try {
+                return SymbolLookup.libraryLookup(name, Arena.global());
+            } catch (IllegalArgumentException error) {
+                failure.addSuppressed(error);
+            }
+        }
+        throw failure;
     }
 
     private Function findFunction(String name, MemoryLayout result, MemoryLayout... parameters) {

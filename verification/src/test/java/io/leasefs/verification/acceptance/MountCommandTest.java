@@ -10,7 +10,6 @@ import io.leasefs.cli.cluster.LocalNode;
 import io.leasefs.cli.common.ProcessStat;
 import io.leasefs.client.CreateOptions;
 import io.leasefs.client.LeaseFsOutputStream;
-import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.SeededContent;
 import java.io.IOException;
 import java.io.InputStream;
@@ -234,7 +233,6 @@ class MountCommandTest {
     }
 
     @Test
-    @ExpectedFailure("a signal unmounts the directory by its path, even if another mount has replaced the detached one")
     void signalToDetachedMountKeepsItsSuccessor(@TempDir Path directory) throws Exception {
         RunningCommand detached = startMount(directory, "/", "10MiB");
         // The working directory of this process keeps the detached mount's process running.

@@ -17,6 +17,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.List;
 
 /** A small cluster of processes with two gateways, and a client of the first one with the root token. */
 final class GatewayFixture extends GatewayClient implements AutoCloseable {
@@ -64,6 +65,18 @@ final class GatewayFixture extends GatewayClient implements AutoCloseable {
         restartGateway((settings.contains("drain.timeout") ? defaultConfig.replace(SHORT_DRAIN, "") : defaultConfig)
                 + settings);
         return () -> restartGateway(defaultConfig);
+    }
+
+    /** Restarts every gateway with the default {@code drain.timeout}. */
+    void useDefaultDrainTimeout() throws IOException {
+        List<LocalNode> gateways = cluster.nodes().getGateways();
+        LocalCluster.stopNodes(gateways);
+        for (LocalNode gateway : gateways) {
+            Files.writeString(
+                    gateway.getConfigFile(),
+                    Files.readString(gateway.getConfigFile()).replace(SHORT_DRAIN, ""));
+        }
+        cluster.nodes().startNodes(gateways);
     }
 
     /** Returns the value of the gateway's metric {@code leasefs_gateway_NAME}. */

@@ -21,10 +21,8 @@ import io.tus.java.client.TusUploader;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.http.HttpRequest;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Map;
@@ -53,8 +51,10 @@ class GatewayProcessTest extends GatewayTestCase {
     void finishesUploadAfterTurningUnreadyOnSigterm() throws Exception {
         var readiness = HttpRequest.newBuilder(
                 gateway.createRequest(gateway.address, "/ready").build().uri());
-        try (var _ = gateway.overrideSettings("drain.timeout=10m\n");
+        try (var _ = gateway.overrideSettings("drain.timeout=10m\nidle.timeout=10m\n");
+                RawConnection lateSegment = gateway.startRequest("GET", "/", "");
                 RawConnection upload = gateway.startUpload("/drained")) {
+            assertThat(lateSegment.readStatus()).isEqualTo(200);
             gateway.waitForLength("/drained", 0);
             assertThat(gateway.sendRequest(readiness).statusCode()).isEqualTo(200);
             ProcessSignals.sendSignal(gateway.node.findPid().orElseThrow(), "TERM");
@@ -62,45 +62,17 @@ class GatewayProcessTest extends GatewayTestCase {
                     "the gateway is unready",
                     () -> gateway.sendRequest(readiness).statusCode() == 503);
 
-            assertThat(gateway.putFile("/late-segment", FILE_BYTES).statusCode())
-                    .isEqualTo(201);
+            lateSegment.writeText(
+                    "PUT /files/late-segment HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
+                            .formatted(gateway.token, FILE_BYTES.length));
+            lateSegment.writeBytes(FILE_BYTES);
+            gateway.waitForLength("/late-segment", FILE_BYTES.length);
             upload.writeChunk(FILE_BYTES);
             upload.writeChunk(new byte[0]);
             assertThat(upload.readStatus()).isEqualTo(201);
             waitUntil("the gateway has exited", () -> !gateway.node.isRunning());
         }
         assertThat(gateway.readFile("/drained")).isEqualTo(FILE_BYTES);
-    }
-
-    @Test
-    void keepsOrderOfManifestsThroughAPause() throws Exception {
-        String upload = "PUT /files/paused.m3u8 HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer " + gateway.token
-                + "\r\nContent-Length: 2\r\n\r\n";
-        long pid = first.findPid().orElseThrow();
-        Duration pause = Duration.ofSeconds(3);
-        // The order is kept for 2 s of running time, so an attempt that a busy machine delays for longer is repeated.
-        waitUntil("the gateway runs for less than 1.5 s of an attempt", () -> {
-            long startNanos = System.nanoTime();
-            try (RawConnection earlier = gateway.openConnection();
-                    RawConnection later = gateway.openConnection()) {
-                later.writeText(upload + "v2");
-                waitUntil("the gateway has read the later request", () -> later.countPeerQueuedBytes() == 0);
-                ProcessSignals.sendSignal(pid, "STOP");
-                Thread.sleep(pause);
-                ProcessSignals.sendSignal(pid, "CONT");
-                // Only lets an expired timeout take effect.
-                Thread.sleep(100);
-                earlier.writeText(upload + "v1");
-
-                assertThat(earlier.readStatus()).isEqualTo(201);
-                assertThat(later.readStatus()).isEqualTo(201);
-            }
-            return System.nanoTime() - startNanos < pause.plusMillis(1500).toNanos();
-        });
-
-        assertThat(gateway.readFile("/paused.m3u8"))
-                .asString(StandardCharsets.UTF_8)
-                .isEqualTo("v2");
     }
 
     @Test

@@ -23,11 +23,16 @@ final class RecipeRunner implements AutoCloseable {
 
     final Map<String, String> variables = new HashMap<>();
     private final Path workingDirectory;
+    private final String leasefsFunction;
     private final List<Process> processes = new ArrayList<>();
     private final List<PortRange> reservedPorts = new ArrayList<>();
 
     RecipeRunner(GatewayFixture gateway, Path workingDirectory) throws IOException {
         this.workingDirectory = workingDirectory;
+        ProcessBuilder leasefs = gateway.cluster.commands().createProcessBuilder();
+        leasefsFunction = "leasefs() { '%s' \"$@\"; }\n".formatted(String.join("' '", leasefs.command()));
+        variables.putAll(leasefs.environment());
+        variables.put("SPOOL", workingDirectory.resolve("spool").toString());
         String name = workingDirectory.getFileName().toString();
         var client = gateway.cluster.client();
         variables.put("GATEWAY", gateway.node.getAddress());
@@ -76,7 +81,7 @@ final class RecipeRunner implements AutoCloseable {
     }
 
     private RunningCommand startScript(String script) throws IOException {
-        var builder = new ProcessBuilder("bash", "-c", script).directory(workingDirectory.toFile());
+        var builder = new ProcessBuilder("bash", "-c", leasefsFunction + script).directory(workingDirectory.toFile());
         builder.environment().putAll(variables);
         processes.add(builder.start());
         var command = new RunningCommand(processes.getLast());

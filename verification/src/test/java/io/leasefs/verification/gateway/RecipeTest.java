@@ -69,6 +69,26 @@ class RecipeTest {
     }
 
     @Test
+    void recordsEveryFrameWithSpool() throws Exception {
+        runRecipe("With leasefs record").assertSuccess();
+
+        assertThat(decodeRecordings()).isEqualTo(clipFrames);
+    }
+
+    @Test
+    void recordsPlayableVideoOfMjpegCamera() throws Exception {
+        Path source = directory.resolve("mjpeg.nut");
+        Ffmpeg.runCommand("-i " + clip + " -c:v mjpeg -c:a copy " + source).assertSuccess();
+        recipes.variables.put("CAMERA", "-i " + source);
+
+        runRecipe("From an MJPEG camera").assertSuccess();
+
+        assertThat(decodeRecordings())
+                .hasSize(CLIP_SECONDS * FRAME_RATE)
+                .isEqualTo(Ffmpeg.decodeFrames("-i " + source));
+    }
+
+    @Test
     void recordsReadsAndUploads() throws Exception {
         runRecipe("Record one file").assertSuccess();
         for (String name : List.of("/first.ts", "/second.mp4")) {
@@ -129,13 +149,13 @@ class RecipeTest {
     }
 
     @Test
-    void recordsHourlyFiles() throws Exception {
+    void recordsSeriesOfFiles() throws Exception {
         recipes.startProxy();
         runRecipe("With plain ffmpeg").assertSuccess();
         waitUntil("a file exists", () -> !listRecordings().isEmpty());
         List<FileStatus> files = listRecordings();
         gateway.readWhenClosed(files.getFirst().path());
-        // The clip may span a full hour.
+        // The clip may span a full minute.
         assertThat(decodeRecordings()).isEqualTo(clipFrames);
         assertThat(countAudioFrames(gateway.getFileUrl(files.getFirst().path())))
                 .isPositive();
@@ -144,7 +164,7 @@ class RecipeTest {
     /** Matroska stores H.264 with length prefixes, as MP4 and RTMP do, and NUT with start codes. */
     @ParameterizedTest
     @CsvSource({"false,nut", "true,nut", "true,mkv"})
-    void hourlyRecordingContinuesOnAnotherGateway(boolean isKilled, String extension) throws Exception {
+    void seriesContinuesOnAnotherGateway(boolean isKilled, String extension) throws Exception {
         Path source = directory.resolve("source." + extension);
         Ffmpeg.runCommand("-i " + clip + " -c copy " + source).assertSuccess();
         recipes.variables.put("CAMERA", "-re -i " + source);

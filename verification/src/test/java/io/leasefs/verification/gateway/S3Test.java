@@ -17,6 +17,7 @@ import io.leasefs.protocol.wire.S3Credentials;
 import io.leasefs.testkit.Conditions;
 import io.leasefs.testkit.SeededContent;
 import io.leasefs.verification.acceptance.CommandResult;
+import io.leasefs.verification.acceptance.RunningCommand;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
@@ -25,6 +26,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -62,7 +64,7 @@ final class S3Test {
 
     @BeforeAll
     static void startCluster() throws Exception {
-        gateway = new GatewayFixture(true);
+        gateway = new GatewayFixture(true, Duration.ofMinutes(10));
         for (String key : KEYS) {
             gateway.cluster.writeFile("/cameras/" + key, CONTENT, key.endsWith(".mp4") ? LARGE_BYTES : 100);
         }
@@ -163,33 +165,50 @@ final class S3Test {
     private String listDuringRename(String bucket, String sourcePath, String targetPath) throws Exception {
         LeaseFsClient client = gateway.cluster.client();
         List<LocalNode> chunkServers = gateway.cluster.nodes().getChunkServers();
-        // The listing waits for this file, and reaches the others after the rename.
-        try (var firstOutput = client.createFile(bucket + "/d/0")) {
-            firstOutput.write(1);
-            firstOutput.flush();
-            FutureTask<CommandResult> response;
-            try {
-                for (LocalNode server : chunkServers) {
-                    server.pause();
-                }
-                response = startListing(client.getS3Credentials(), bucket + "?prefix=d%2F");
-                // A listing waits 1 s for the lengths, and a writer seals its silent chunks after 4 s.
-                Thread.sleep(2000);
-                try {
-                    client.renamePath(sourcePath, targetPath, true);
-                } catch (OutcomeUnknownException _) {
-                    // The paused servers cannot confirm the fence of a replaced file.
-                    assertThat(client.listTrashPage(targetPath, null).getEntriesList())
-                            .hasSize(1);
-                    assertThatThrownBy(() -> client.getStatus(sourcePath)).isInstanceOf(NotFoundException.class);
-                }
-            } finally {
-                for (LocalNode server : chunkServers) {
-                    server.resume();
-                }
+        // The listing waits for this file, and reaches the others after the rename. A running writer would seal its
+        // chunk.
+        RunningCommand writer =
+                gateway.cluster.commands().startCommand("record", bucket + "/d/0", "--flush-bytes", "1");
+        writer.writeInput(new byte[] {1});
+        writer.waitForAcknowledgement(1);
+        writer.sendSignal("KILL");
+        writer.waitForExit();
+        FutureTask<CommandResult> response;
+        try {
+            for (LocalNode server : chunkServers) {
+                server.pause();
             }
-            return response.get().getText();
+            response = startListing(client.getS3Credentials(), bucket + "?prefix=d%2F");
+            Conditions.waitUntil(
+                    "the listing waits for the lengths",
+                    () -> dumpGatewayThreads().contains("ResolvedListing.resolveLengths"));
+            try {
+                client.renamePath(sourcePath, targetPath, true);
+            } catch (OutcomeUnknownException _) {
+                // The paused servers cannot confirm the fence of a replaced file.
+                assertThat(client.listTrashPage(targetPath, null).getEntriesList())
+                        .hasSize(1);
+                assertThatThrownBy(() -> client.getStatus(sourcePath)).isInstanceOf(NotFoundException.class);
+            }
+        } finally {
+            for (LocalNode server : chunkServers) {
+                server.resume();
+            }
         }
+        return response.get().getText();
+    }
+
+    private String dumpGatewayThreads() throws Exception {
+        Path file = directory.resolve("threads");
+        String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+        runClient(new ProcessBuilder(
+                        jcmd,
+                        Long.toString(gateway.node.findPid().orElseThrow()),
+                        "Thread.dump_to_file",
+                        "-overwrite",
+                        file.toString()))
+                .assertSuccess();
+        return Files.readString(file);
     }
 
     @Test
