@@ -100,14 +100,15 @@ public final class DownloadHandler {
         String contentType = ContentTypes.getContentType(target.path());
         switch (options) {
             case ReadOptions.Plain() -> {
-                if (!mp4Sender.tryRedirectPlayer(exchange, input)) {
+                if (!mp4Sender.tryRedirectPlayer(exchange, target, input)) {
                     RangeSender.sendFile(exchange, target, input);
                 }
             }
             case ReadOptions.Prefix() -> RangeSender.sendFile(exchange, target, input);
             case ReadOptions.FollowFromOffset(long offset) ->
                 followSender.followFile(exchange, target, contentType, input, offset);
-            case ReadOptions.FollowFromTime(double seconds) -> mp4Sender.followFromTime(exchange, input, seconds);
+            case ReadOptions.FollowFromTime(double seconds) ->
+                mp4Sender.followFromTime(exchange, target, input, seconds);
             case ReadOptions.Indexed(OptionalLong length) ->
                 mp4Sender.sendIndexedFile(exchange, target, contentType, input, length);
         }

@@ -5,6 +5,7 @@ import io.leasefs.client.LeaseFsInputStream;
 import io.leasefs.gateway.mp4.Mp4Index;
 import io.leasefs.gateway.mp4.Mp4Indexer;
 import io.leasefs.gateway.mp4.Mp4Start;
+import io.leasefs.http.FileVersion;
 import io.leasefs.http.HttpExchange;
 import io.leasefs.http.HttpStatusException;
 import io.leasefs.http.RequestConditions;
@@ -40,14 +41,15 @@ final class Mp4Sender {
      * have no bytes of the plain URL. Chromium, the only browser that sends {@code Sec-CH-UA}, does so. See
      * journal/browser-playback.md.
      */
-    boolean tryRedirectPlayer(HttpExchange exchange, LeaseFsInputStream input) throws IOException {
+    boolean tryRedirectPlayer(HttpExchange exchange, RequestedPath target, LeaseFsInputStream input)
+            throws IOException {
         if (!MEDIA_DESTINATIONS.contains(exchange.getHeader("Sec-Fetch-Dest"))
                 || exchange.getHeader("Sec-CH-UA").isEmpty()
                 || !exchange.getHeader("Range").equals("bytes=0-")) {
             return false;
         }
         long length = input.resolveLength();
-        if (findInsertableIndex(input, length).isEmpty()) {
+        if (findInsertableIndex(target, input, length).isEmpty()) {
             return false;
         }
         redirectToIndexedForm(exchange, length);
@@ -71,7 +73,7 @@ final class Mp4Sender {
             return;
         }
         Validators validators = target.getValidators(input, length);
-        Optional<Mp4Index> index = findInsertableIndex(input, length);
+        Optional<Mp4Index> index = findInsertableIndex(target, input, length);
         if (index.isEmpty()) {
             RangeSender.sendContent(exchange, contentType, length, validators, RangeSender.openFile(input));
             return;
@@ -90,8 +92,9 @@ final class Mp4Sender {
     }
 
     /** Sends the header, and follows the file from the last key frame at or before {@code startSeconds}. */
-    void followFromTime(HttpExchange exchange, LeaseFsInputStream input, double startSeconds) throws IOException {
-        Mp4Index index = indexer.findIndex(input.getFileId(), input.resolveLength(), input::read)
+    void followFromTime(HttpExchange exchange, RequestedPath target, LeaseFsInputStream input, double startSeconds)
+            throws IOException {
+        Mp4Index index = indexer.findIndex(getContentKey(target, input), input.resolveLength(), input::read)
                 .orElseThrow(
                         () -> new HttpStatusException(
                                 HttpStatus.BAD_REQUEST_400,
@@ -111,8 +114,15 @@ final class Mp4Sender {
         }
     }
 
-    private Optional<Mp4Index> findInsertableIndex(LeaseFsInputStream input, long length) throws IOException {
-        return indexer.findIndex(input.getFileId(), length, input::read).filter(index -> !index.hasSamplesInHeader());
+    private Optional<Mp4Index> findInsertableIndex(RequestedPath target, LeaseFsInputStream input, long length)
+            throws IOException {
+        return indexer.findIndex(getContentKey(target, input), length, input::read)
+                .filter(index -> !index.hasSamplesInHeader());
+    }
+
+    /** After a restore, a file id can have other bytes, so an index belongs to one writer epoch. */
+    private static FileVersion getContentKey(RequestedPath target, LeaseFsInputStream input) {
+        return target.getVersion(input, 0);
     }
 
     /** The index grows with the file and shifts every offset, so all requests of a player must name one length. */

@@ -25,46 +25,47 @@ public final class Mp4Indexer {
         void readBytes(long offset, ByteBuffer target) throws IOException;
     }
 
-    private final Cache<Long, Mp4Index> indexesByFileId = CacheBuilder.newBuilder()
+    private final Cache<Object, Mp4Index> indexesByContentKey = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
             .maximumWeight(MAX_CACHED_FRAGMENT_COUNT)
-            .weigher((Long _, Mp4Index index) ->
+            .weigher((Object _, Mp4Index index) ->
                     10 + index.getFragments().size() + index.getEmptiedMovie().size() / 160)
             .build();
 
     /** Requests for one file take turns, so that all but the first find its index in the cache. */
-    private final LoadingCache<Long, ReentrantLock> locksByFileId =
+    private final LoadingCache<Object, ReentrantLock> locksByContentKey =
             CacheBuilder.newBuilder().weakValues().build(CacheLoader.from(() -> new ReentrantLock()));
 
     private final Semaphore scanPermits = new Semaphore(MAX_SCAN_COUNT, /* fair= */ true);
 
-    /** Returns the index of the first {@code length} bytes, or nothing if they are not a fragmented MP4 with relative offsets. */
-    public Optional<Mp4Index> findIndex(long fileId, long length, FileReader file) throws IOException {
-        Mp4Index cachedIndex = indexesByFileId.getIfPresent(fileId);
+    /** Returns the index of the first {@code length} bytes, or nothing if they are not a fragmented MP4 with relative offsets.
+     * The files of equal {@code contentKey}s must be prefixes of each other. */
+    public Optional<Mp4Index> findIndex(Object contentKey, long length, FileReader file) throws IOException {
+        Mp4Index cachedIndex = indexesByContentKey.getIfPresent(contentKey);
         if (cachedIndex != null && cachedIndex.getHeaderLength() <= length && cachedIndex.getEndOffset() >= length) {
             return Optional.of(cachedIndex.truncateTo(length));
         }
-        ReentrantLock lock = locksByFileId.getUnchecked(fileId);
+        ReentrantLock lock = locksByContentKey.getUnchecked(contentKey);
         lock.lock();
         scanPermits.acquireUninterruptibly();
         try {
-            return scanFile(fileId, length, file);
+            return scanFile(contentKey, length, file);
         } finally {
             scanPermits.release();
             lock.unlock();
         }
     }
 
-    private Optional<Mp4Index> scanFile(long fileId, long length, FileReader file) throws IOException {
+    private Optional<Mp4Index> scanFile(Object contentKey, long length, FileReader file) throws IOException {
         var scanner = new FragmentScanner(file, length);
         try {
-            Mp4Index index = indexesByFileId.getIfPresent(fileId);
+            Mp4Index index = indexesByContentKey.getIfPresent(contentKey);
             if (index == null || index.getHeaderLength() > length) {
                 index = scanner.scanHeader();
             }
             if (index.getEndOffset() < length) {
                 index = scanner.extendIndex(index);
-                indexesByFileId.put(fileId, index);
+                indexesByContentKey.put(contentKey, index);
             }
             return Optional.of(index.truncateTo(length));
         } catch (MalformedMp4Exception _) {
