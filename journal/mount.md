@@ -105,3 +105,6 @@ programs fall back to `read`. The cost is a private `mmap` of a live file, and `
 
 The store that raises the kernel's length must not create a page either, and a real last byte does if it is the first of its page. So every store is now
 from the null address, written to the device directly. `stat` no longer reads a byte, and the mount no longer uses `fuse_bufvec`, whose size changed in libfuse 3.17.
+
+Loading `libfuse3.so.4` was enough for `cat`, but the mount's tests then hung in their first `stat`. conda-forge's 3.18.2 is built without `statx`, and in that
+configuration sends no reply to the request (3.18.3 does). The mount now refuses that request itself.

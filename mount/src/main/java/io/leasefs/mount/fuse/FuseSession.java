@@ -2,6 +2,7 @@ package io.leasefs.mount.fuse;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
@@ -29,6 +30,10 @@ public final class FuseSession {
     private static final int FUSE_ARGS_BYTES = 24;
     private static final int FUSE_BUF_BYTES = 64;
     private static final int EINTR = 4;
+    private static final int ENOSYS = 38;
+    private static final int FUSE_STATX = 52;
+    private static final int HEADER_BYTES = 16;
+    private static final int BUFFER_MEMORY_OFFSET = 16;
     private static final Escaper MOUNT_POINT_ESCAPER = Escapers.builder()
             .addEscape(' ', "\\040")
             .addEscape('\t', "\\011")
@@ -130,6 +135,24 @@ public final class FuseSession {
         }
     }
 
+    /** libfuse 3.18.0 to 3.18.2 never answer a statx if they were built without it. After ENOSYS the kernel sends a getattr. */
+    private boolean tryRefuseStatx(MemorySegment request) {
+        MemorySegment header = request.get(ADDRESS, BUFFER_MEMORY_OFFSET).reinterpret(HEADER_BYTES);
+        if (header.get(JAVA_INT, 4) != FUSE_STATX) {
+            return false;
+        }
+        // A fuse_out_header has its length, error and id where a fuse_in_header has its length, opcode and id.
+        header.set(JAVA_INT, 0, HEADER_BYTES);
+        header.set(JAVA_INT, 4, -ENOSYS);
+        try (Arena arena = Arena.ofConfined()) {
+            library.writeVector.callWith(
+                    (int) library.getDevice.callWith(session),
+                    arena.allocateFrom(JAVA_LONG, header.address(), HEADER_BYTES),
+                    1);
+        }
+        return true;
+    }
+
     private void serveRequests() {
         MemorySegment request = Objects.requireNonNullElseGet(
                 unusedBuffers.poll(), () -> Arena.global().allocate(FUSE_BUF_BYTES, Long.BYTES));
@@ -139,7 +162,9 @@ public final class FuseSession {
                 if (idleThreadCount.decrementAndGet() == 0) {
                     startThread();
                 }
-                library.processRequest.callWith(session, request);
+                if (!tryRefuseStatx(request)) {
+                    library.processRequest.callWith(session, request);
+                }
                 if (idleThreadCount.getAndUpdate(count -> count < MAX_IDLE_THREAD_COUNT ? count + 1 : count)
                         >= MAX_IDLE_THREAD_COUNT) {
                     unusedBuffers.add(request);
