@@ -23,7 +23,7 @@ public record FileVersion(long fileId, long writerEpoch, long length) {
                 : null;
     }
 
-    /** @param suffix empty for the stored bytes, or else the name of another representation of them, with a leading hyphen */
+    /** Returns a quoted tag. {@code suffix} is empty for the stored bytes, or names another representation, as "-live" does. */
     public String formatEntityTag(String suffix) {
         return "\"%x-%x-%x%s\"".formatted(fileId, writerEpoch, length, suffix);
     }

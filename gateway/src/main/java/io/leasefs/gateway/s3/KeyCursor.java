@@ -3,7 +3,6 @@ package io.leasefs.gateway.s3;
 import static io.leasefs.protocol.Utf8Order.compareStrings;
 
 import com.google.common.base.Splitter;
-import com.google.common.collect.Comparators;
 import io.leasefs.client.FileStatus;
 import io.leasefs.client.InodeClient;
 import io.leasefs.client.LeaseFsClient;
@@ -88,7 +87,7 @@ final class KeyCursor {
 
         Level(String directoryKey) throws IOException {
             this.directoryKey = directoryKey;
-            String startKey = Comparators.max(prefix, startAfterKey, Utf8Order::compareStrings);
+            String startKey = compareStrings(prefix, startAfterKey) > 0 ? prefix : startAfterKey;
             if (!startKey.startsWith(directoryKey)) {
                 return;
             }
