@@ -95,6 +95,7 @@ describes the code of its time, and some of the commits that it names are not in
 - [transport](transport.md): the socket transport and its framing
 - [name-service](name-service.md): connections during a DNS outage
 - [monitoring](monitoring.md): metrics and the status page
+- [file-times](file-times.md): the modification time of a growing file, and a change time that never decreases
 - [launcher-and-local-cluster](launcher-and-local-cluster.md): process identity, and builds on first use
 - [packaging](packaging.md): the release archive
 

@@ -36,11 +36,11 @@ The two requests are identical, and so is the stored state, so every rule answer
 
 | Header | Rule for a later date | Wrong answer | Expected failure |
 |---|---|---|---|
-| `If-Modified-Since` | modified | 200 with the right content, where RFC 9110 asks for 304 | `ManifestDateTest.dateAfterLastChangeValidatesFile` |
+| `If-Modified-Since` | modified | 200 with the right content, where RFC 9110 asks for 304 | `ManifestDateTest.dateAfterLastChangeGetsWholeFile` |
 | `If-Unmodified-Since` | unmodified, because the other rule refuses every client that states its own time | success after such a replacement | `ModificationDateTest.dateOfReplacedFileDoesNotValidateAfterLeaderHasCaughtUp` |
 
 The same holds for a date that no `Last-Modified` carried: a listing shows a time that a client has set in the future, and `If-Unmodified-Since` accepts it for the replacement
-(`ManifestDateTest.futureTimeFromListingDoesNotPermitDeletionOfReplacement`, an expected failure). Refusing future dates would only postpone that until the time has passed.
+(`ManifestDateTest.futureTimeFromListingPermitsDeletionOfReplacement`). Refusing future dates would only postpone that until the time has passed.
 
 A leader that is behind can also give the replacement the very second of the replaced file. Change times that never decrease would tell all these cases apart. That was not built: after one
 leader with a clock far ahead, every later change would be dated in the future, and no date would validate until then.

@@ -63,8 +63,18 @@ public final class EditBatcher {
     private boolean isClosed;
     private int formatVersion = LogFormat.OLDEST_WRITTEN_VERSION;
 
+    /** No later entry gives an earlier change time, so a date whose second a leader has stated as past is never reused. */
+    private long changeClockMillis;
+
     public EditBatcher(
-            EventLoop loop, EditLog editLog, long term, LongSupplier expiryClock, IntSupplier stateFormatVersion) {
+            EventLoop loop,
+            EditLog editLog,
+            long term,
+            LongSupplier expiryClock,
+            IntSupplier stateFormatVersion,
+            long loggedChangeClockMillis) {
+        // The previous leader may have stated that the second of its last entry is past.
+        changeClockMillis = loggedChangeClockMillis == 0 ? 0 : (loggedChangeClockMillis / 1000 + 1) * 1000;
         this.stateFormatVersion = stateFormatVersion;
         this.expiryClock = expiryClock;
         this.loop = loop;
@@ -99,9 +109,9 @@ public final class EditBatcher {
                         edit.getRequestId() == request.getRequestId() && edit.getSessionId() == request.getSessionId());
     }
 
-    /** Returns the wall clock, or the time of the oldest entry in flight. No edit that is applied later has an earlier time. */
+    /** Returns the wall clock, or the time of the oldest entry in flight. No edit that is applied later has an earlier change time. */
     public long getUnappliedTimeMillis() {
-        long nowMillis = loop.getWallClockMillis();
+        long nowMillis = readWallClock();
         return timesInFlight.isEmpty()
                 ? nowMillis
                 : Math.min(nowMillis, timesInFlight.firstEntry().getValue());
@@ -163,6 +173,12 @@ public final class EditBatcher {
         return formatVersion;
     }
 
+    private long readWallClock() {
+        long nowMillis = loop.getWallClockMillis();
+        changeClockMillis = Math.max(changeClockMillis, nowMillis);
+        return nowMillis;
+    }
+
     private boolean canAppend() {
         return !queue.isEmpty() && entriesInFlight.size() < MAX_ENTRIES_IN_FLIGHT;
     }
@@ -174,7 +190,10 @@ public final class EditBatcher {
                 .setTerm(term)
                 .setSequenceNumber(sequenceNumber)
                 .setExpiryClockMillis(expiryClock.getAsLong())
-                .setTimeMillis(loop.getWallClockMillis());
+                .setTimeMillis(readWallClock());
+        if (changeClockMillis > entry.getTimeMillis() && entry.getFormatVersion() >= LogFormat.VERSION_8) {
+            entry.setChangeClockMillis(changeClockMillis);
+        }
         var proposals = new ArrayList<Proposal>();
         int entryBytes = 0;
         while (entryBytes < MAX_ENTRY_BYTES && !queue.isEmpty()) {

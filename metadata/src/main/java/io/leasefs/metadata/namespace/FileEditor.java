@@ -38,8 +38,10 @@ public final class FileEditor {
     private final Namespace namespace;
     private final IdAllocator idAllocator;
     private final SessionTable sessions;
+    private final GrowingFiles growingFiles;
 
-    FileEditor(Namespace namespace, IdAllocator idAllocator, SessionTable sessions) {
+    FileEditor(Namespace namespace, IdAllocator idAllocator, SessionTable sessions, GrowingFiles growingFiles) {
+        this.growingFiles = growingFiles;
         this.sessions = sessions;
         this.namespace = namespace;
         this.idAllocator = idAllocator;
@@ -176,7 +178,7 @@ public final class FileEditor {
                 "flush_point %d lies beyond the chunks of the file",
                 request.getFlushPoint());
         namespace.putFile(file.withContent(
-                timeMillis,
+                growingFiles.advanceModificationTime(file, timeMillis),
                 Math.max(file.flushPoint(), request.getFlushPoint()),
                 extents,
                 getLease(file).withOpenChunks(ImmutableList.copyOf(openChunks))));
@@ -360,7 +362,12 @@ public final class FileEditor {
     }
 
     FileInode createClosedFile(FileInode file, SealedExtents extents, long length, long timeMillis) {
-        return file.withContent(timeMillis, length, extents.truncateTo(length), null)
+        return file.withContent(
+                        growingFiles.advanceModificationTime(file, timeMillis),
+                        length,
+                        extents.truncateTo(length),
+                        null)
+                .withChangeTime(Math.max(file.changeTimeMillis(), namespace.getChangeClockMillis()))
                 .withRetentionStart(namespace.getExpiryClockMillis());
     }
 

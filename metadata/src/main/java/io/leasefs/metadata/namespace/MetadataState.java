@@ -43,6 +43,7 @@ public final class MetadataState {
     private final TokenTable tokens = new TokenTable();
     private final FeedTable feeds = new FeedTable();
     private final FeedEditor feedEditor;
+    private final GrowingFiles growingFiles;
     private final IdAllocator idAllocator;
     private final Namespace namespace;
     private final FileEditor fileEditor;
@@ -69,7 +70,10 @@ public final class MetadataState {
         namespace = new Namespace(idAllocator, broadcaster, this::getTrashEditor);
         namespace.raiseLogFormatVersion(LogFormat.getVersion(header));
         namespace.advanceExpiryClock(header.getExpiryClockMillis());
-        fileEditor = new FileEditor(namespace, idAllocator, sessions);
+        namespace.advanceChangeClock(header.getChangeClockMillis());
+        growingFiles = new GrowingFiles(namespace, header);
+        listeners.add(growingFiles);
+        fileEditor = new FileEditor(namespace, idAllocator, sessions, growingFiles);
         salvagedRanges = new SalvagedRanges(header.getSalvagedRangesList());
         salvageEditor = new SalvageEditor(namespace, idAllocator, fileEditor, salvagedRanges);
         uploadEditor = new UploadEditor(namespace, fileEditor, sessions);
@@ -154,6 +158,8 @@ public final class MetadataState {
                 .addAllTokens(tokens.listTokens(""))
                 .addAllRevokedHashPrefixes(tokens.getRevokedHashPrefixes())
                 .addAllFeeds(feeds.getFeeds())
+                .mergeFrom(growingFiles.encodeFields())
+                .setChangeClockMillis(namespace.getChangeClockMillis())
                 .setSigningSalt(tokens.getSigningSalt())
                 .addAllSalvagedRanges(salvagedRanges.encodeRanges())
                 .addAllHolds(namespace.getHolds().getHolds())
@@ -210,6 +216,10 @@ public final class MetadataState {
 
     public SessionTable getSessions() {
         return sessions;
+    }
+
+    public GrowingFiles getGrowingFiles() {
+        return growingFiles;
     }
 
     public FeedTable getFeeds() {
@@ -301,6 +311,7 @@ public final class MetadataState {
         }
         appliedIndex = index;
         namespace.advanceExpiryClock(entry.getExpiryClockMillis());
+        namespace.advanceChangeClock(Math.max(entry.getTimeMillis(), entry.getChangeClockMillis()));
         var responses = new ArrayList<MetadataResponse>(entry.getEditsCount());
         for (Edit edit : entry.getEditsList()) {
             feedEditor.startEdit(edit, entry.getTimeMillis());
@@ -343,6 +354,7 @@ public final class MetadataState {
             case SIGNING_SALT -> tokens.setSigningSalt(edit.getSigningSalt());
             case REVOKE_TOKEN_HASH -> revokeToken(edit.getRevokeTokenHash());
             case FINISH_RECOVERY -> fileEditor.finishRecovery(edit.getFinishRecovery(), timeMillis);
+            case RECORD_GROWTH -> growingFiles.recordGrowth(edit.getRecordGrowth(), timeMillis);
             case RECLAIM_INODE_COUNT -> namespace.reclaimInodes(edit.getReclaimInodeCount());
             case EXPIRE_FILES -> retention.expireFiles(edit.getExpireFiles().getIdsList(), timeMillis);
             case PURGE_TRASH_ENTRIES ->
@@ -461,11 +473,12 @@ public final class MetadataState {
             }
             case SET_RETENTION -> retention.setPolicy(request.getSetRetention());
             case SET_HOLD -> namespace.getHolds().setHold(request.getSetHold(), getOwnerName(sessionId), timeMillis);
-            case SET_MODIFICATION_TIME ->
+            case SET_MODIFICATION_TIME -> {
+                FilePath path = FilePath.parse(request.getSetModificationTime().getPath());
                 namespace.setModificationTime(
-                        FilePath.parse(request.getSetModificationTime().getPath()),
-                        request.getSetModificationTime().getTimeMillis(),
-                        timeMillis);
+                        path, request.getSetModificationTime().getTimeMillis(), timeMillis);
+                growingFiles.removeFile(namespace.resolvePath(path).id());
+            }
             case ADD_CHUNKS -> fileEditor.addChunks(sessionId, request.getAddChunks());
             case SEAL_CHUNKS -> fileEditor.sealChunks(sessionId, request.getSealChunks(), timeMillis);
             case CLOSE -> fileEditor.closeFile(sessionId, request.getClose(), timeMillis);

@@ -11,6 +11,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Iterators;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.LeaseFsException;
@@ -52,6 +53,7 @@ public final class Namespace {
     private final Supplier<TrashEditor> trashEditor;
     private long fileCount;
     private long expiryClockMillis;
+    private long changeClockMillis;
     private int logFormatVersion;
 
     /**
@@ -122,6 +124,17 @@ public final class Namespace {
 
     public TrashIndex getTrash() {
         return trash;
+    }
+
+    /** Returns the earliest change time that an edit can give. It never decreases, and is 0 before log version 8. */
+    public long getChangeClockMillis() {
+        return changeClockMillis;
+    }
+
+    void advanceChangeClock(long clockMillis) {
+        if (logFormatVersion >= LogFormat.VERSION_8) {
+            changeClockMillis = Math.max(changeClockMillis, clockMillis);
+        }
     }
 
     /** Returns the expiry clock of the last entry: the monotonic time that all leaders have measured. */
@@ -560,7 +573,7 @@ public final class Namespace {
     private FileInode markChanged(FileInode file, long timeMillis) {
         return logFormatVersion < LogFormat.VERSION_7
                 ? file
-                : file.withChangeTime(Math.max(file.changeTimeMillis(), timeMillis));
+                : file.withChangeTime(Longs.max(file.changeTimeMillis(), timeMillis, changeClockMillis));
     }
 
     private Inode markChanged(Inode inode, long timeMillis) {
@@ -570,7 +583,7 @@ public final class Namespace {
         var directory = (DirectoryInode) inode;
         return logFormatVersion < LogFormat.VERSION_7
                 ? directory
-                : directory.withChangeTime(Math.max(directory.changeTimeMillis(), timeMillis));
+                : directory.withChangeTime(Longs.max(directory.changeTimeMillis(), timeMillis, changeClockMillis));
     }
 
     private void addChild(long parentId, String name, long childId, long timeMillis) {

@@ -5,6 +5,7 @@ import io.leasefs.metadata.lease.EpochSteps;
 import io.leasefs.metadata.lease.LeaseClock;
 import io.leasefs.metadata.lease.SessionMonitor;
 import io.leasefs.metadata.lifecycle.ExpiryClock;
+import io.leasefs.metadata.lifecycle.GrowthRecorder;
 import io.leasefs.metadata.lifecycle.LifecycleManager;
 import io.leasefs.metadata.log.EditBatcher;
 import io.leasefs.metadata.log.EditLog;
@@ -40,6 +41,7 @@ public final class Leader implements LeaderContext {
     private final LeaseClock leaseClock;
     private final SessionMonitor sessionMonitor;
     private final LifecycleManager lifecycle;
+    private final GrowthRecorder growthRecorder;
     private final RequestHandler requestHandler;
     private final NamespaceBudget namespaceBudget;
     private final CompletedCommands completedCommands = new CompletedCommands();
@@ -56,7 +58,14 @@ public final class Leader implements LeaderContext {
         this.state = state;
         this.storage = storage;
         var expiryClock = new ExpiryClock(loop, state.getNamespace().getExpiryClockMillis());
-        editBatcher = new EditBatcher(loop, editLog, term, expiryClock::getMillis, state::getLogFormatVersion);
+        editBatcher = new EditBatcher(
+                loop,
+                editLog,
+                term,
+                expiryClock::getMillis,
+                state::getLogFormatVersion,
+                state.getNamespace().getChangeClockMillis());
+        growthRecorder = new GrowthRecorder(loop, state, storage.getFlushTracker(), editBatcher);
         readBatcher = new ReadBatcher(loop, editLog);
         leaseClock = new LeaseClock(loop, readBatcher);
         sessionMonitor = new SessionMonitor(state.getSessions(), leaseClock, editBatcher, settings.leaseTimeout());
@@ -193,6 +202,7 @@ public final class Leader implements LeaderContext {
             }
             if (storage.getLeader().mayExpireFiles()) {
                 lifecycle.runPeriodicWork();
+                growthRecorder.runPeriodicWork();
             }
             reclaimInodes();
         }

@@ -193,7 +193,7 @@ final class NamespaceReader {
         InodeStatus.Builder status = InodeStatus.newBuilder()
                 .setInodeId(inode.id())
                 .setName(inode.name())
-                .setModificationTimeMillis(inode.modificationTimeMillis());
+                .setModificationTimeMillis(state.getGrowingFiles().getModificationTimeMillis(inode));
         if (!(inode instanceof FileInode file)) {
             return status.setIsDirectory(true)
                     .setLinkChangeTimeMillis(

@@ -182,6 +182,10 @@ public final class StorageManager {
         return directory.countReportedServers();
     }
 
+    public FlushTracker getFlushTracker() {
+        return flushTracker;
+    }
+
     public RecordingMonitor getRecordingMonitor() {
         return recordingMonitor;
     }

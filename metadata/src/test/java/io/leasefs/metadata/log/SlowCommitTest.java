@@ -25,7 +25,7 @@ class SlowCommitTest {
                     : (Object) wallClockMillis);
     private final EditLog stalledLog = Reflection.newProxy(EditLog.class, (_, _, _) -> LogFormat.CURRENT_VERSION);
     private final EditBatcher batcher =
-            new EditBatcher(loop, stalledLog, TERM, () -> 0, () -> LogFormat.CURRENT_VERSION);
+            new EditBatcher(loop, stalledLog, TERM, () -> 0, () -> LogFormat.CURRENT_VERSION, 0);
 
     @Test
     void statedTimeDoesNotPassEntryInFlight() {

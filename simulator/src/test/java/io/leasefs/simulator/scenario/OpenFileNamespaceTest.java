@@ -174,6 +174,8 @@ class OpenFileNamespaceTest extends ScenarioFixture {
         cluster.getLogGroup().setImageInterval(1);
         CompletableFuture<Void> delete = client.getAsyncClient().deletePathPermanently(PATH, false);
         runForSeconds(1);
+        // A member skips an image at random.
+        cluster.getLogGroup().getMembers().forEach(SimulatedLogMember::writeImageIfCurrent);
 
         // A leader that starts from an image does not know the logged pipeline, and fences every unsealed replica.
         cluster.getMetadataServers().forEach(SimulatedNode::restartProcess);
