@@ -19,6 +19,7 @@ import io.leasefs.chunkserver.transfer.Scrubber;
 import io.leasefs.chunkserver.volume.ReplicaStores;
 import io.leasefs.chunkserver.volume.StorageFormatter;
 import io.leasefs.chunkserver.volume.VolumeSet;
+import io.leasefs.protocol.ClusterVersions;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.disk.AttachedDisk;
 import io.leasefs.protocol.disk.Disk;
@@ -176,6 +177,7 @@ public final class ChunkServer {
                 table.getReplicaCount(),
                 Long.toHexString(getStorageId()));
         ServerHello identity = ServerHello.newBuilder()
+                .setSupportedVersion(ClusterVersions.CURRENT_VERSION)
                 .setEndpoint(endpoint)
                 .setName(config.name())
                 .setFailureDomain(config.failureDomain())

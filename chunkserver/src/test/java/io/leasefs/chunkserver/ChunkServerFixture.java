@@ -88,6 +88,7 @@ final class ChunkServerFixture {
                 .setFileId(FILE_ID)
                 .setChunkIndex(chunkIndex)
                 .setVersion(VERSION)
+                .setPacketVersion(Packets.VERSION)
                 .setAttempt(5)
                 .setPipelineId(PIPELINE_ID)
                 .setCapacityBytes(16 << 20)

@@ -143,6 +143,31 @@ final class PipelineTest {
     }
 
     @Test
+    void refusesPacketOfOtherEpochOrVersion() {
+        Writer epochWriter = fixture.openWriter(fixture.describeCreate(0).setVersion(VERSION + 1));
+        epochWriter.sendRange(0, 100);
+        Writer versionWriter = fixture.openWriter(fixture.describeCreate(1).clearPacketVersion());
+        versionWriter.sendRange(0, 100);
+
+        assertThat(epochWriter.waitForFailure().getMessage()).contains("epoch 3, expected 4");
+        assertThat(versionWriter.waitForFailure().getMessage()).contains("epoch 3, expected 0");
+        assertThat(fixture.openWriter(fixture.describeCreate(2).setPacketVersion(3))
+                        .waitForFailure()
+                        .getMessage())
+                .contains("packet_version");
+    }
+
+    @Test
+    void refusesMorePacketsThanAFenceResultCanDescribe() {
+        Writer writer = fixture.openWriter(fixture.describeCreate(0));
+        for (int offset = 0; offset <= Packets.MAX_CHUNK_PACKET_COUNT; offset++) {
+            writer.deferPacket(offset, 1);
+        }
+
+        assertThat(writer.waitForFailure().getMessage()).contains("exceeds 65536 packets");
+    }
+
+    @Test
     void refusesCreateForEarlierBoot() {
         CreateReplica.Builder delayedCreate = fixture.describeCreate(0);
         fixture.tail.restartServer();

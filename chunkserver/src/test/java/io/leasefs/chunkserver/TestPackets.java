@@ -2,6 +2,7 @@ package io.leasefs.chunkserver;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leasefs.protocol.PacketHeader;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.read.VerifiedPackets;
@@ -12,15 +13,22 @@ import io.netty.buffer.ByteBufAllocator;
 /** Packets of one file whose content is a function of the offset. */
 public final class TestPackets {
     public static final long FILE_ID = 77;
+    public static final long EPOCH = 3;
 
     private TestPackets() {}
 
     public static ByteBuf createPacket(ByteBufAllocator allocator, long offset, int length, boolean isFlushPoint) {
-        ByteBuf packet = allocator.buffer(Packets.HEADER_BYTES + length).writerIndex(Packets.HEADER_BYTES);
+        return createPacket(allocator, EPOCH, offset, length, isFlushPoint);
+    }
+
+    public static ByteBuf createPacket(
+            ByteBufAllocator allocator, long epoch, long offset, int length, boolean isFlushPoint) {
+        int headerLength = Packets.getHeaderLength(epoch);
+        ByteBuf packet = allocator.buffer(headerLength + length).writerIndex(headerLength);
         for (int index = 0; index < length; index++) {
             packet.writeByte(computeByte(offset + index));
         }
-        Packets.setHeader(packet, 0, FILE_ID, offset, length, isFlushPoint);
+        Packets.setHeader(packet, 0, new PacketHeader(FILE_ID, epoch, offset, length, isFlushPoint));
         return packet;
     }
 
@@ -46,7 +54,8 @@ public final class TestPackets {
                 index += Packets.getPacketLength(packets, index)) {
             long startOffset = Packets.getStartOffset(packets, index);
             for (int byteIndex = 0; byteIndex < Packets.getPayloadLength(packets, index); byteIndex++) {
-                if (packets.getByte(index + Packets.HEADER_BYTES + byteIndex) != computeByte(startOffset + byteIndex)) {
+                if (packets.getByte(Packets.getPayloadIndex(packets, index) + byteIndex)
+                        != computeByte(startOffset + byteIndex)) {
                     mismatchCount++;
                 }
             }

@@ -1,6 +1,7 @@
 package io.leasefs.client;
 
 import io.leasefs.client.write.AsyncWriter;
+import io.leasefs.protocol.CaptureTime;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
@@ -64,6 +65,11 @@ public final class LeaseFsOutputStream extends OutputStream {
     /** See {@link AsyncWriter#write}. */
     public CompletableFuture<Void> writeAsync(ByteBuffer source) {
         return writer.write(source);
+    }
+
+    /** See {@link AsyncWriter#startPacket}. */
+    public void startPacket(CaptureTime time) {
+        writer.startPacket(time);
     }
 
     /** Starts a flush, and returns the flushed length. */

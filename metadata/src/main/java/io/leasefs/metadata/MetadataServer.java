@@ -25,6 +25,7 @@ import io.leasefs.metadata.report.ReportAcceptor;
 import io.leasefs.metadata.rpc.ClientConnection;
 import io.leasefs.metadata.rpc.Leader;
 import io.leasefs.metadata.rpc.MembershipAnnouncer;
+import io.leasefs.metadata.rpc.UpgradeFinalizer;
 import io.leasefs.metadata.storage.StorageManager;
 import io.leasefs.metadata.wire.Contacts;
 import io.leasefs.metadata.wire.LogEntry;
@@ -77,6 +78,7 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
     private final Network network;
     private final EditLog editLog;
     private final MetadataSettings settings;
+    private final UpgradeFinalizer upgradeFinalizer;
     private final AccessFilter accessFilter;
     private final AuditLog auditLog;
     private final TokenConnectionLimit connectionLimit;
@@ -109,6 +111,8 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
         this.network = network;
         this.editLog = editLog;
         this.settings = settings;
+        this.upgradeFinalizer =
+                new UpgradeFinalizer(editLog, this::getState, () -> getStorage().getDirectory());
         this.accessFilter = new AccessFilter(
                 secrets,
                 auditor,
@@ -133,6 +137,7 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
                                 editLog,
                                 refusedConnections,
                                 membershipAnnouncer,
+                                upgradeFinalizer.trackConnection(connection),
                                 (request, callback) -> accessFilter.handleRequest(connection, request, callback))));
         network.listen(Protocols.REPORT, () -> loop, reportAcceptor::acceptConnection);
     }
@@ -266,7 +271,9 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
             clientRequestCount++;
         }
         Failure serviceRefusal = leader == null ? null : getStorage().findServiceRefusal();
-        if (isStaleFollower() && !request.hasPing() && hasCreatedToken(request)) {
+        if (!upgradeFinalizer.admitRequest(connection, request)) {
+            callback.accept(UpgradeFinalizer.CLIENT_OUTDATED);
+        } else if (isStaleFollower() && !request.hasPing() && hasCreatedToken(request)) {
             callback.accept(AccessFilter.createStaleTokenRefusal("this follower is behind the chunk servers"));
         } else if (request.hasGetStatus() && serviceRefusal != null && hasCreatedToken(request)) {
             // Until a quorum confirms the loss, the report may only mean that this leader has been deposed.
@@ -309,6 +316,8 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
                     callback,
                     resultHandler -> editLog.transferLeadership(
                             request.getAdmin().getTransferLeadershipAddress(), resultHandler));
+        } else if (request.getAdmin().hasFinalizeUpgrade()) {
+            upgradeFinalizer.finalizeUpgrade(leader, callback);
         } else if (request.getAdmin().hasSetMembers()) {
             leader.runCommandOnce(
                     request.getCommandId(),
@@ -431,6 +440,7 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
                     .setSessionCount(state.getSessions().getSessionCount());
             getStorage().getLeader().describeStorage(status);
             leader.describeLifecycle(status);
+            upgradeFinalizer.addAlerts(status);
             status.mergeFrom(getStorage().getRecordingMonitor().summarizeProblems());
         }
         return status.build();

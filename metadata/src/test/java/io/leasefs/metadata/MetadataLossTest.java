@@ -12,6 +12,7 @@ import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.LogEntry;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.ChunkVersion;
+import io.leasefs.protocol.ClusterVersions;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.report.SliceWriter;
 import io.leasefs.protocol.runtime.Connection;
@@ -109,6 +110,7 @@ class MetadataLossTest {
                     Protocols.REPORT, leaderProcess.getHost().getAddress(), chunkServerLoop, new ScriptedServer());
             sendMessage(ReportMessage.newBuilder()
                     .setHello(ServerHello.newBuilder()
+                            .setSupportedVersion(ClusterVersions.CURRENT_VERSION)
                             .setName("chunk" + storageId)
                             .setMaxFileId(maxFileId)
                             .setEndpoint(ServerEndpoint.newBuilder()

@@ -89,6 +89,11 @@ public final class RandomizedRun {
         if (!faults.canSilenceClients()) {
             new LiveLeaseChecker(cluster).startChecking();
         }
+        if (scheduler.drawChance(0.15)) {
+            cluster.startLogWithPreviousRelease();
+            scheduler.schedule(
+                    random.nextLong(40_000_000_000L), new SimulatedOperator(cluster, "upgrader")::finalizeUpgrade);
+        }
         cluster.startServers();
 
         workload.startClients();
@@ -107,6 +112,11 @@ public final class RandomizedRun {
         } else if (scheduler.drawChance(0.25)) {
             cluster.getServers().forEach(SimulatedNode::cutPower);
             runRestores();
+        } else if (scheduler.drawChance(0.4)) {
+            cluster.getServers().forEach(SimulatedNode::cutPower);
+            statistics.countEvent("excess damage scenarios, "
+                    + ExcessDamageScenario.runScenario(
+                            scheduler, cluster.getOptions().storeType()));
         }
     }
 

@@ -4,6 +4,7 @@ import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.SealedExtents;
+import io.leasefs.protocol.CaptureTime;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.Protocols;
@@ -135,9 +136,13 @@ public final class ReplicaInspector {
                 for (int index = 0; index < payload.writerIndex() && offset < endOffset; ) {
                     int packetLength = Packets.verifyPacket(payload, index, chunkId.fileId());
                     long packetStart = Packets.getStartOffset(payload, index);
+                    CaptureTime time = Packets.findCaptureTime(payload, index);
+                    if (time != null && !time.equals(WriterActor.createCaptureTime(packetStart))) {
+                        problem = "the packet at offset %d has %s".formatted(packetStart, time);
+                    }
                     int length = (int) (Math.min(endOffset, Packets.getEndOffset(payload, index)) - offset);
                     if (packetStart <= offset && length > 0) {
-                        int dataIndex = index + Packets.HEADER_BYTES + (int) (offset - packetStart);
+                        int dataIndex = Packets.getPayloadIndex(payload, index) + (int) (offset - packetStart);
                         byteChecker.checkBytes(
                                 chunkId.fileId(), offset, ByteBufUtil.getBytes(payload, dataIndex, length));
                         offset += length;

@@ -2,11 +2,13 @@ package io.leasefs.simulator;
 
 import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.metadata.wire.ChunkServerRecord;
+import io.leasefs.protocol.ClusterVersions;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.AdminRequest;
+import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
@@ -17,7 +19,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.HashSet;
 import java.util.Set;
 
-/** Decommissions, recommissions and rebalances chunk servers, and repeats each command until the log agrees. */
+/** Decommissions, recommissions and rebalances chunk servers, finalizes an upgrade, and repeats each command until the log agrees. */
 final class SimulatedOperator implements ConnectionListener<MetadataResponse> {
     private static final long RETRY_INTERVAL_NANOS = 500_000_000;
 
@@ -26,10 +28,15 @@ final class SimulatedOperator implements ConnectionListener<MetadataResponse> {
     private final EventLoop loop;
     private final Set<String> decommissionedNames = new HashSet<>();
     private boolean isRebalanceRequested;
+    private boolean isFinalizationRequested;
 
     SimulatedOperator(SimulatedCluster cluster) {
+        this(cluster, "operator");
+    }
+
+    SimulatedOperator(SimulatedCluster cluster, String hostName) {
         this.cluster = cluster;
-        process = cluster.getNetwork().addHost("operator").startProcess();
+        process = cluster.getNetwork().addHost(hostName).startProcess();
         loop = process.createLoop();
         loop.execute(this::sendCommands);
     }
@@ -46,6 +53,10 @@ final class SimulatedOperator implements ConnectionListener<MetadataResponse> {
         return () -> isRebalanceRequested = false;
     }
 
+    void finalizeUpgrade() {
+        isFinalizationRequested = true;
+    }
+
     @Override
     public void onMessage(MetadataResponse response, ByteBuf payload) {
         // The committed state shows whether the command took effect.
@@ -58,6 +69,12 @@ final class SimulatedOperator implements ConnectionListener<MetadataResponse> {
 
     private void sendCommands() {
         loop.schedule(RETRY_INTERVAL_NANOS, this::sendCommands);
+        if (isFinalizationRequested
+                && cluster.getCommittedState().getClusterVersion() < ClusterVersions.CURRENT_VERSION) {
+            cluster.findLeader()
+                    .ifPresent(leader -> sendCommand(
+                            leader, AdminRequest.newBuilder().setFinalizeUpgrade(Empty.getDefaultInstance())));
+        }
         if (isRebalanceRequested && cluster.getCommittedState().getMaintenance().getRebalanceBytesPerSecond() == 0) {
             cluster.findLeader()
                     .ifPresent(leader ->

@@ -1,24 +1,35 @@
 package io.leasefs.simulator;
 
 import io.leasefs.protocol.Packets;
+import io.leasefs.protocol.disk.DiskFile;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.testkit.Scheduler;
 import io.leasefs.testkit.SimulatedDisk;
 import io.leasefs.testkit.servers.SimulatedChunkServer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Where a disk holds one intact packet, in either store. */
-record StoredPacket(SimulatedDisk disk, String path, int position, int lengthBytes, long startOffset) {
+record StoredPacket(
+        SimulatedDisk disk,
+        String path,
+        int position,
+        int lengthBytes,
+        long startOffset,
+        long epoch,
+        long acknowledgedFlushPoint) {
     /** Returns the nonempty packets of a file from {@code minOffset} on, by a search of all of the server's disks. */
     static List<StoredPacket> findPackets(SimulatedChunkServer server, long fileId, long minOffset) {
         List<StoredPacket> packets = new ArrayList<>();
         for (SimulatedDisk disk : server.getDisks()) {
             for (String path : disk.listFileSizes().keySet()) {
                 ByteBuf bytes = Unpooled.wrappedBuffer(disk.readFile(path));
-                for (int position = 0; position + Packets.HEADER_BYTES < bytes.writerIndex(); position++) {
+                for (int position = 0; position + Packets.VERSION_1_HEADER_BYTES < bytes.writerIndex(); position++) {
                     if (Packets.getFileId(bytes, position) == fileId
                             && Packets.getPayloadLength(bytes, position) > 0
                             && Packets.getStartOffset(bytes, position) >= minOffset
@@ -28,7 +39,9 @@ record StoredPacket(SimulatedDisk disk, String path, int position, int lengthByt
                                 path,
                                 position,
                                 Packets.getPacketLength(bytes, position),
-                                Packets.getStartOffset(bytes, position)));
+                                Packets.getStartOffset(bytes, position),
+                                Packets.getEpoch(bytes, position),
+                                Packets.getAcknowledgedFlushPoint(bytes, position)));
                     }
                 }
             }
@@ -36,14 +49,21 @@ record StoredPacket(SimulatedDisk disk, String path, int position, int lengthByt
         return packets;
     }
 
-    /** Flips a bit, as often in the header as in the payload. */
+    /** Flips a bit, as often in the header as in the payload. A damaged header of version 1 would hide later packets too, so it is spared. */
     void flipBit(Scheduler scheduler) {
-        disk.flipBit(
-                path,
-                position
-                        + scheduler
-                                .getRandom()
-                                .nextInt(scheduler.drawChance(0.5) ? Packets.HEADER_BYTES : lengthBytes));
+        int startIndex = epoch == Packets.NO_EPOCH ? Packets.VERSION_1_HEADER_BYTES : 0;
+        int endIndex = epoch != Packets.NO_EPOCH && scheduler.drawChance(0.5) ? Packets.HEADER_BYTES : lengthBytes;
+        disk.flipBit(path, position + scheduler.getRandom().nextInt(startIndex, endIndex));
+    }
+
+    /** Replaces the first {@code byteCount} bytes with zeros. */
+    void zeroBytes(int byteCount) {
+        try (DiskFile file = disk.mountDisk().openFile(path)) {
+            file.writeBytes(position, ByteBuffer.allocate(byteCount));
+            file.sync();
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
     }
 
     private static boolean isIntact(ByteBuf bytes, int position, long fileId) {

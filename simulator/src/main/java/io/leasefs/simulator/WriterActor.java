@@ -5,6 +5,7 @@ import static io.leasefs.testkit.InvariantViolation.checkInvariant;
 import io.leasefs.client.CreateOptions;
 import io.leasefs.client.simulation.SimulatedClient;
 import io.leasefs.client.write.AsyncWriter;
+import io.leasefs.protocol.CaptureTime;
 import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.EditResult;
@@ -18,6 +19,11 @@ import java.nio.ByteBuffer;
 final class WriterActor extends Actor {
     WriterActor(Workload workload, SimulatedClient node, SimulatedProcess process) {
         super(workload, node, process);
+    }
+
+    /** A capture time is a function of its offset, so that {@link ReplicaInspector} can check it. */
+    static CaptureTime createCaptureTime(long offset) {
+        return new CaptureTime(offset + 1, offset % 2 == 0, offset % 3 == 0);
     }
 
     @Override
@@ -114,6 +120,9 @@ final class WriterActor extends Actor {
         private void writeBytes(Runnable nextStep) {
             int length = workload.drawWriteLength(maxWriteBytes);
             byte[] bytes = segment.generateBytes(offset, length);
+            if (scheduler.drawChance(0.2)) {
+                writer.startPacket(createCaptureTime(offset));
+            }
             offset += length;
             awaitCall("write", segment, writer.write(ByteBuffer.wrap(bytes)), _ -> nextStep.run(), this::handleFailure);
         }

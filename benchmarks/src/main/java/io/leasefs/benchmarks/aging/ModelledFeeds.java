@@ -8,6 +8,7 @@ import io.leasefs.chunkserver.store.ReplicaHeader;
 import io.leasefs.chunkserver.store.SealedReplica;
 import io.leasefs.chunkserver.store.UnsealedReplica;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.PacketHeader;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.wire.Progress;
 import io.netty.buffer.ByteBuf;
@@ -42,6 +43,7 @@ final class ModelledFeeds {
         }
     };
 
+    private static final long EPOCH = 1;
     private static final byte[] ZEROS = new byte[Packets.MAX_PAYLOAD_BYTES];
     private static final long FLUSH_INTERVAL_NANOS = 1_000_000_000;
 
@@ -89,7 +91,7 @@ final class ModelledFeeds {
     }
 
     ReplicaHeader createHeader() {
-        return new ReplicaHeader(new ChunkId(++lastFileId, 0), 1, 1, lastFileId, false);
+        return new ReplicaHeader(new ChunkId(++lastFileId, 0), EPOCH, EPOCH, 1, lastFileId, false);
     }
 
     /** Returns the packets of one flush. Their payload is zeros if they have checksums, and otherwise arbitrary. */
@@ -99,11 +101,15 @@ final class ModelledFeeds {
         for (int offset = 0; offset < flushBytes; offset += Packets.MAX_PAYLOAD_BYTES) {
             int length = Math.min(Packets.MAX_PAYLOAD_BYTES, flushBytes - offset);
             int index = packets.writerIndex();
-            packets.writeInt(0).writeInt(length).writeLong(fileId).writeLong(startOffset + offset);
-            packets.writerIndex(packets.writerIndex() + length);
+            packets.writeInt(0)
+                    .writeByte(Packets.VERSION_2_FLAG)
+                    .writeMedium(length)
+                    .writeLong(fileId)
+                    .writeLong(startOffset + offset);
+            packets.writerIndex(index + Packets.HEADER_BYTES + length);
             if (computesChecksums) {
                 packets.setBytes(index + Packets.HEADER_BYTES, ZEROS, 0, length);
-                Packets.setHeader(packets, index, fileId, startOffset + offset, length, true);
+                Packets.setHeader(packets, index, new PacketHeader(fileId, EPOCH, startOffset + offset, length, true));
             }
         }
         return packets;

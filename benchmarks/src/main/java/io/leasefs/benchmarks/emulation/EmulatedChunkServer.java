@@ -2,6 +2,7 @@ package io.leasefs.benchmarks.emulation;
 
 import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.ClusterVersions;
 import io.leasefs.protocol.LogOrders;
 import io.leasefs.protocol.PipelineIds;
 import io.leasefs.protocol.Protocols;
@@ -132,6 +133,7 @@ final class EmulatedChunkServer {
 
     ServerHello describeServer() {
         return ServerHello.newBuilder()
+                .setSupportedVersion(ClusterVersions.CURRENT_VERSION)
                 .setEndpoint(ServerEndpoint.newBuilder()
                         .setStorageId(registration.getStorageId())
                         .setAddress(registration.getAddress())

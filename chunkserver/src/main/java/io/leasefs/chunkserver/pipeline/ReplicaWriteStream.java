@@ -57,6 +57,7 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
     private Progress localProgress = Progress.getDefaultInstance();
     private Progress downstreamProgress = Progress.getDefaultInstance();
     private long pendingBytes;
+    private int receivedPacketCount;
     private long committedFlushPoint;
     private long activityPeriod = -1;
     private boolean isDownstreamCreated;
@@ -96,8 +97,8 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
         } else {
             isDownstreamCreated = true;
         }
-        var header =
-                new ReplicaHeader(chunkId, create.getVersion(), create.getAttempt(), create.getPipelineId(), false);
+        var header = new ReplicaHeader(
+                chunkId, create.getVersion(), getPacketEpoch(), create.getAttempt(), create.getPipelineId(), false);
         DiskTasks.handleResult(
                 service.loop,
                 service.replicaManager.createReplica(header, create.getCapacityBytes(), this::failStream),
@@ -279,9 +280,11 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
                 || memberIndex >= create.getMembersCount()
                 || create.getPipelineId() == 0
                 || create.getChunkIndex() < 0
+                || (create.getPacketVersion() != 0 && create.getPacketVersion() != Packets.VERSION)
                 || create.getCapacityBytes() <= 0
                 || create.getCapacityBytes() > Packets.MAX_CHUNK_BYTES) {
-            throw createViolation("has invalid members, member_index, pipeline_id, chunk_index or capacity_bytes");
+            throw createViolation(
+                    "has invalid members, member_index, pipeline_id, chunk_index, packet_version or capacity_bytes");
         }
         ServerEndpoint expected = create.getMembers(memberIndex);
         if (expected.getStorageId() != service.localEndpoint.getStorageId()
@@ -301,6 +304,14 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
         int index = packets.readerIndex();
         do {
             int packetLength = Packets.verifyPacket(packets, index, chunkId.fileId());
+            if (Packets.getEpoch(packets, index) != getPacketEpoch()) {
+                throw createViolation("has a packet of epoch %d, expected %d"
+                        .formatted(Packets.getEpoch(packets, index), getPacketEpoch()));
+            }
+            // A writer of release 0.3.0, which sends version 1, does not know this limit.
+            if (getPacketEpoch() != Packets.NO_EPOCH && ++receivedPacketCount > Packets.MAX_CHUNK_PACKET_COUNT) {
+                throw createViolation("exceeds " + Packets.MAX_CHUNK_PACKET_COUNT + " packets");
+            }
             if (!receivedPackets.addPacket(packets, index)) {
                 throw createViolation("has a packet at offset %d, expected %d"
                         .formatted(
@@ -397,6 +408,10 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
     private boolean isDurableEverywhere(PendingAppend append) {
         return PacketSequence.includesProgress(localProgress, append.progress())
                 && (downstream == null || PacketSequence.includesProgress(downstreamProgress, append.progress()));
+    }
+
+    private long getPacketEpoch() {
+        return Packets.selectEpoch(create.getPacketVersion(), create.getVersion());
     }
 
     private boolean isHead() {

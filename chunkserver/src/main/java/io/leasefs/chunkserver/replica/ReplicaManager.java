@@ -349,6 +349,8 @@ public final class ReplicaManager {
         }
         return result.setIsPresent(true)
                 .setIsContinuous(replica.isContinuous())
+                .setPacketEpoch(stored.getPacketEpoch())
+                .setAcknowledgedFlushPoint(stored.getAcknowledgedFlushPoint())
                 .setDurable(stored.getDurable())
                 .setIsVersionDurable(!stored.isFailed() && stored.getVersion() == command.getVersion())
                 .setIsOffline(replica.mayBeOffline || stored.isEndProvisional())

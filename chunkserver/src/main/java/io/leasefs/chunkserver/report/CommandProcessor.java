@@ -105,7 +105,7 @@ public final class CommandProcessor {
             connection.queueMessage(ReportMessage.newBuilder().setTermRejected(acceptedTerm));
             return;
         }
-        volumes.advanceState(command.getTerm(), command.getPosition());
+        volumes.advanceState(command.getTerm(), command.getPosition(), command.getClusterVersion());
         grants.recordPosition(volumes.getState().seenPosition());
         if (termOrder > 0) {
             isChangingTerm = true;

@@ -20,6 +20,12 @@ public sealed interface StoredReplica permits UnsealedReplica, SealedReplica {
     }
 
     /**
+     * Returns the lease epoch in the headers of all its packets, or {@link io.leasefs.protocol.Packets#NO_EPOCH} if they have version 1.
+     * No fence, copy or seal changes it.
+     */
+    long getPacketEpoch();
+
+    /**
      * Returns the gapless offsets that {@link #readPackets} serves, and verifies any stored index. Blocks.
      *
      * @throws DamagedReplicaException if the index is damaged

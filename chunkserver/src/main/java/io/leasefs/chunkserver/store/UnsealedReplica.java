@@ -14,6 +14,9 @@ public non-sealed interface UnsealedReplica extends StoredReplica {
     /** Returns the prefix that is durable and not known to be damaged. */
     Progress getDurable();
 
+    /** Returns the greatest acknowledged flush point in an intact header that this process has stored or scanned, or 0. */
+    long getAcknowledgedFlushPoint();
+
     /** Returns what the load or the last verification found after that prefix, or null if all stored bytes are intact. */
     @Nullable
     ReplicaDamage getDamage();

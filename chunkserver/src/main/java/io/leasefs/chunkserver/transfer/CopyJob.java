@@ -8,6 +8,7 @@ import io.leasefs.chunkserver.store.StoreFailures;
 import io.leasefs.chunkserver.store.UnsealedReplica;
 import io.leasefs.chunkserver.volume.Volume;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.PacketHeader;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.PipelineIds;
 import io.leasefs.protocol.Protocols;
@@ -38,6 +39,7 @@ final class CopyJob implements ReadListener, AppendListener {
     private final ReplicaCopier copier;
     private final ChunkId chunkId;
     private final PacketSequence copiedPackets = new PacketSequence();
+    private @Nullable Volume volume;
     private @Nullable UnsealedReplica copy;
     private final Progress extent;
     private long nextOffset;
@@ -63,26 +65,34 @@ final class CopyJob implements ReadListener, AppendListener {
         }
 
         nextOffset = extent.getStartOffset();
-        Volume volume;
         try {
             volume = copier.volumes.selectVolume(extent.getEndOffset() - extent.getStartOffset());
         } catch (LeaseFsException e) {
             failCopy(e.getFailure());
             return;
         }
-        var header = new ReplicaHeader(chunkId, command.getVersion(), 0, command.getPipelineId(), false);
+        continueCopy();
+    }
+
+    /** The replica's header needs the epoch of its packets, so the first of them precedes the creation. */
+    private void createReplica(long packetEpoch, Runnable successHandler, Runnable cleanup) {
+        var header = new ReplicaHeader(chunkId, command.getVersion(), packetEpoch, 0, command.getPipelineId(), false);
         DiskTasks.handleResult(
                 copier.loop,
-                volume.getStore().createCopy(header),
+                getVolume().getStore().createCopy(header),
                 replica -> {
                     copy = replica;
                     if (result.isDone()) {
+                        cleanup.run();
                         deleteCopy(replica);
                     } else {
-                        continueCopy();
+                        successHandler.run();
                     }
                 },
-                error -> failOnVolume(volume, error));
+                error -> {
+                    cleanup.run();
+                    onAppendFailure(error);
+                });
     }
 
     void cancelCopy() {
@@ -116,8 +126,10 @@ final class CopyJob implements ReadListener, AppendListener {
         while (Packets.getEndOffset(buffer, startIndex) <= nextOffset) {
             startIndex += Packets.getPacketLength(buffer, startIndex);
         }
+        long packetEpoch = copy == null ? Packets.getEpoch(buffer, startIndex) : copy.getPacketEpoch();
         int endIndex = startIndex;
         while (endIndex < buffer.writerIndex()
+                && Packets.getEpoch(buffer, endIndex) == packetEpoch
                 && (nextOffset < extent.getEndOffset()
                         || (!isFencedCopy() && Packets.getPayloadLength(buffer, endIndex) == 0))
                 && copiedPackets.addPacket(buffer, endIndex)) {
@@ -126,7 +138,11 @@ final class CopyJob implements ReadListener, AppendListener {
         }
         if (endIndex == startIndex) {
             onFailure(LeaseFsException.createFailure(
-                    ErrorCode.CHECKSUM_MISMATCH, "no packet of chunk %s starts at offset %d", chunkId, nextOffset));
+                    ErrorCode.CHECKSUM_MISMATCH,
+                    "no packet of chunk %s and epoch %d starts at offset %d",
+                    chunkId,
+                    packetEpoch,
+                    nextOffset));
             return;
         }
         failedSourceCount = 0;
@@ -153,7 +169,8 @@ final class CopyJob implements ReadListener, AppendListener {
 
     @Override
     public void onAppendFailure(IOException cause) {
-        failOnVolume(getVolume(), cause);
+        getVolume().reportError(cause);
+        failCopy(StoreFailures.createFailure(cause));
     }
 
     private void continueCopy() {
@@ -166,6 +183,8 @@ final class CopyJob implements ReadListener, AppendListener {
             appendFlushPacket();
         } else if (nextOffset < extent.getEndOffset()) {
             copier.rateLimiter.scheduleTransfer(getReadLength(), this::readPackets);
+        } else if (copy == null) {
+            createReplica(command.getPacketEpoch(), this::continueCopy, () -> {});
         } else {
             isInstalling = true;
             DiskTasks.handleResult(
@@ -195,25 +214,25 @@ final class CopyJob implements ReadListener, AppendListener {
 
     /** A read may omit empty packets at the ends of its range, and a later recovery needs the last flush point. */
     private void appendFlushPacket() {
-        ByteBuf packet = copier.allocator.buffer(Packets.HEADER_BYTES).writerIndex(Packets.HEADER_BYTES);
-        Packets.setHeader(packet, 0, command.getFileId(), nextOffset, 0, true);
+        long packetEpoch = copy == null ? command.getPacketEpoch() : copy.getPacketEpoch();
+        int headerLength = Packets.getHeaderLength(packetEpoch);
+        ByteBuf packet = copier.allocator.buffer(headerLength).writerIndex(headerLength);
+        Packets.setHeader(packet, 0, new PacketHeader(command.getFileId(), packetEpoch, nextOffset, 0, true));
         copiedPackets.addPacket(packet, 0);
         appendPackets(packet);
     }
 
     private void appendPackets(ByteBuf packets) {
-        if (getVolume().chargeBytes(packets.readableBytes())) {
+        if (copy == null) {
+            createReplica(
+                    Packets.getEpoch(packets, packets.readerIndex()), () -> appendPackets(packets), packets::release);
+        } else if (getVolume().chargeBytes(packets.readableBytes())) {
             getCopy().appendPackets(packets, this);
         } else {
             packets.release();
             failCopy(LeaseFsException.createFailure(
                     ErrorCode.NO_SPACE, "disk %s is full", getVolume().getName()));
         }
-    }
-
-    private void failOnVolume(Volume volume, IOException error) {
-        volume.reportError(error);
-        failCopy(StoreFailures.createFailure(error));
     }
 
     private void deleteCopy(UnsealedReplica replica) {
@@ -233,7 +252,7 @@ final class CopyJob implements ReadListener, AppendListener {
     }
 
     private Volume getVolume() {
-        return copier.volumes.getVolume(getCopy());
+        return Objects.requireNonNull(volume);
     }
 
     private CopyResult.Builder createResult() {

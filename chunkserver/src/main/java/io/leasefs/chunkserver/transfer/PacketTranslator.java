@@ -1,5 +1,7 @@
 package io.leasefs.chunkserver.transfer;
 
+import io.leasefs.protocol.CaptureTime;
+import io.leasefs.protocol.PacketHeader;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.wire.CopyReplica;
 import io.netty.buffer.ByteBuf;
@@ -22,16 +24,16 @@ final class PacketTranslator {
             }
             int payloadLength = (int) Math.min(Packets.getPayloadLength(packets, index), endOffset);
             int resultIndex = result.writerIndex();
-            result.writeZero(Packets.HEADER_BYTES)
+            long epoch = Packets.getEpoch(packets, index) == Packets.NO_EPOCH ? Packets.NO_EPOCH : command.getVersion();
+// A capture time belongs to the first byte of its packet.
+CaptureTime time = payloadLength == Packets.getPayloadLength(packets, index) ? Packets.findCaptureTime(packets, index) : null;
+result.writeZero(Packets.getHeaderLength(epoch))
                     .writeBytes(
                             packets, index + Packets.getPacketLength(packets, index) - payloadLength, payloadLength);
             Packets.setHeader(
                     result,
                     resultIndex,
-                    command.getFileId(),
-                    endOffset - payloadLength,
-                    payloadLength,
-                    Packets.isFlushPoint(packets, index));
+                    new PacketHeader(command.getFileId(), epoch, endOffset - payloadLength, payloadLength, Packets.isFlushPoint(packets, index), 0, time));
         }
         return result;
     }

@@ -2,6 +2,7 @@ package io.leasefs.chunkserver.volume;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.leasefs.protocol.ClusterVersions;
 import io.leasefs.protocol.Crc32c;
 import io.leasefs.protocol.LogOrders;
 import io.leasefs.protocol.disk.Disk;
@@ -21,7 +22,13 @@ import org.jspecify.annotations.Nullable;
 final class StateFile {
     private static final String PATH = "state";
     private static final String TEMPORARY_PATH = "state.temporary";
-    private static final int FORMAT_VERSION = 2;
+
+    /** Written until the upgrade is finalized, so that release 0.3.0 can still open the directory. */
+    private static final int PREVIOUS_FORMAT_VERSION = 2;
+
+    /** The directory may hold packets of version 2. */
+    private static final int FORMAT_VERSION = 3;
+
     private static final int SLOT_BYTES = 4096;
     private static final int MAX_CLUSTER_ID_BYTES = 255;
 
@@ -42,7 +49,7 @@ final class StateFile {
             ServerState first = readSlot(file, 0);
             ServerState second = readSlot(file, 1);
             if (first != null && second != null) {
-                return first.advanceTo(second.acceptedTerm(), second.seenPosition());
+                return first.advanceTo(second);
             }
             if (first == null && second == null) {
                 throw new IOException("the state file on disk " + disk.getName() + " is damaged or unreadable");
@@ -62,7 +69,7 @@ final class StateFile {
         }
     }
 
-    /** Stores a state that differs only in its position with one sync, in the slot that is damaged or else older. */
+    /** Stores a state that differs only in its position or cluster version with one sync, in the slot that is damaged or else older. */
     static void writePosition(Disk disk, ServerState state) throws IOException {
         try (DiskFile file = disk.openFile(PATH)) {
             ServerState first = readSlot(file, 0);
@@ -85,7 +92,8 @@ final class StateFile {
             throw new IOException("the cluster id is longer than " + MAX_CLUSTER_ID_BYTES + " bytes");
         }
         ByteBuffer slot = ByteBuffer.allocate(SLOT_BYTES).position(Integer.BYTES);
-        slot.putInt(FORMAT_VERSION).putLong(state.storageId());
+        slot.putInt(state.clusterVersion() == ClusterVersions.VERSION_0 ? PREVIOUS_FORMAT_VERSION : FORMAT_VERSION)
+                .putLong(state.storageId());
         slot.putInt(state.acceptedTerm().getGeneration())
                 .putLong(state.acceptedTerm().getTerm());
         slot.putInt(state.seenPosition().getGeneration())
@@ -121,7 +129,12 @@ final class StateFile {
                 .build();
         byte[] clusterId = new byte[Byte.toUnsignedInt(slot.get())];
         slot.get(clusterId);
-        return new ServerState(new String(clusterId, UTF_8), storageId, term, position);
+        return new ServerState(
+                new String(clusterId, UTF_8),
+                storageId,
+                term,
+                position,
+                formatVersion == FORMAT_VERSION ? ClusterVersions.VERSION_1 : ClusterVersions.VERSION_0);
     }
 
     private static int computeChecksum(ByteBuffer slot) {

@@ -1,6 +1,7 @@
 package io.leasefs.chunkserver.volume;
 
 import io.leasefs.chunkserver.store.StoreType;
+import io.leasefs.protocol.ClusterVersions;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.wire.LeaderTerm;
 import io.leasefs.protocol.wire.LogPosition;
@@ -73,7 +74,7 @@ public final class StorageFormatter {
             throw new IOException("data directory %s has storage id %x, but the server's other directories have %x"
                     .formatted(disk.getName(), diskState.storageId(), state.storageId()));
         }
-        return state.advanceTo(diskState.acceptedTerm(), diskState.seenPosition());
+        return state.advanceTo(diskState);
     }
 
     private static ServerState createState(String clusterId, RandomGenerator random) {
@@ -81,6 +82,7 @@ public final class StorageFormatter {
                 clusterId,
                 random.nextLong(1, Long.MAX_VALUE),
                 LeaderTerm.getDefaultInstance(),
-                LogPosition.getDefaultInstance());
+                LogPosition.getDefaultInstance(),
+                ClusterVersions.VERSION_0);
     }
 }

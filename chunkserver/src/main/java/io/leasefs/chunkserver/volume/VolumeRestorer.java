@@ -80,7 +80,7 @@ final class VolumeRestorer {
     }
 
     private void loadVolume(Volume failedVolume, ServerState state) {
-        volumes.advanceState(state.acceptedTerm(), state.seenPosition());
+        volumes.advanceState(state.acceptedTerm(), state.seenPosition(), state.clusterVersion());
         Volume volume = volumes.createVolume(device);
         CompletableFuture<List<StoredReplica>> load =
                 volume.storeFirstState(volumes.getState()).thenCompose(_ -> volume.loadReplicas());

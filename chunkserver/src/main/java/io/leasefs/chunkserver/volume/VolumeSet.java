@@ -146,11 +146,12 @@ public final class VolumeSet {
     }
 
     /** Raises the term and the position. A new term is written at once, a new position alone within seconds. */
-    public void advanceState(LeaderTerm term, LogPosition position) {
+    public void advanceState(LeaderTerm term, LogPosition position, int clusterVersion) {
         ServerState oldState = getState();
-        ServerState newState = oldState.advanceTo(term, position);
+        ServerState newState = oldState.advanceTo(term, position, clusterVersion);
         state = newState;
-        if (!newState.acceptedTerm().equals(oldState.acceptedTerm())) {
+        if (!newState.acceptedTerm().equals(oldState.acceptedTerm())
+                || newState.clusterVersion() != oldState.clusterVersion()) {
             volumes.forEach(volume -> volume.storeState(newState));
         }
     }

@@ -6,6 +6,7 @@ import static io.leasefs.chunkserver.store.StoreFixture.verifyRange;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.disk.DiskFullException;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ErrorCode;
@@ -20,6 +21,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The contract of every {@link io.leasefs.chunkserver.store.ReplicaStore}, on a real and on a simulated disk. */
 public abstract class AbstractReplicaStoreTest {
@@ -153,6 +156,29 @@ public abstract class AbstractReplicaStoreTest {
 
             assertThat(verifyRange(fixture.restartWithOneReplica(SealedReplica.class), 0, 1000))
                     .isEqualTo(1000);
+        }
+
+        @ParameterizedTest
+        @ValueSource(longs = {Packets.NO_EPOCH, 2})
+        void keepsPacketEpochThroughFenceSealAndRestarts(long packetEpoch) throws IOException {
+            var header =
+                    new ReplicaHeader(HEADER.chunkId(), HEADER.version(), packetEpoch, 0, HEADER.pipelineId(), false);
+            UnsealedReplica copy = fixture.waitFor(fixture.store.createCopy(header));
+            fixture.appendRange(copy, 0, 1000);
+            fixture.waitFor(copy.fenceReplica(1L << 40));
+
+            UnsealedReplica fenced = fixture.restartWithOneReplica(UnsealedReplica.class);
+            assertThat(fenced.getPacketEpoch()).isEqualTo(packetEpoch);
+            assertThat(fixture.waitFor(fenced.sealReplica(0, 1000)).getPacketEpoch())
+                    .isEqualTo(packetEpoch);
+
+            // The second start of the log store loads a checkpoint.
+            for (int startCount = 0; startCount < 2; startCount++) {
+                SealedReplica sealed = fixture.restartWithOneReplica(SealedReplica.class);
+                assertThat(sealed.getPacketEpoch()).isEqualTo(packetEpoch);
+                assertThat(verifyRange(sealed, 0, 1000)).isEqualTo(1000);
+                fixture.scheduler.runFor(Duration.ofSeconds(5));
+            }
         }
 
         @Test

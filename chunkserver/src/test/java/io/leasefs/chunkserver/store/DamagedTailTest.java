@@ -7,11 +7,12 @@ import com.google.common.primitives.Bytes;
 import io.leasefs.chunkserver.TestPackets;
 import io.leasefs.chunkserver.store.file.FileReplicaStoreTest.FileStoreType;
 import io.leasefs.chunkserver.store.log.LogReplicaStoreTest.LogStoreType;
+import io.leasefs.protocol.PacketHeader;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
 import io.leasefs.protocol.wire.Progress;
-import io.leasefs.testkit.ExpectedFailure;
+import io.leasefs.protocol.wire.ReplicaDamage;
 import io.leasefs.testkit.SimulatedDisk;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -30,7 +31,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** A load tells damage in the last write of an open replica from an interrupted write, whatever the payload is. */
+/** A load reports the intact packets and the invalid bytes of an open replica, whatever the payload is. */
 final class DamagedTailTest {
     private static final int SECTOR_BYTES = 512;
     private static final int FIRST_PAYLOAD_BYTES = 100;
@@ -63,6 +64,8 @@ final class DamagedTailTest {
     }
 
     private StoreFixture fixture;
+    private long epoch = TestPackets.EPOCH;
+    private long acknowledgedFlushPoint;
     private SimulatedDisk.Snapshot snapshot;
     private String path;
     private byte[] storedBytes;
@@ -133,14 +136,20 @@ final class DamagedTailTest {
 
     @ParameterizedTest
     @EnumSource(StoreType.class)
-    void ignoresLastWriteWithAnyUnwrittenSector(StoreType storeType) throws IOException {
+    void neverReportsUnwrittenSectorOfLastWriteAsSynced(StoreType storeType) throws IOException {
         writeReplica(storeType, Payload.RANDOM.createBytes());
 
         for (int position = writePosition; position < endPosition; ) {
             int length = Math.min(SECTOR_BYTES - position % SECTOR_BYTES, endPosition - position);
             UnsealedReplica loaded = loadWithBytes(position, new byte[length]);
 
-            assertThat(loaded.getDamage()).as("position %d", position).isNull();
+            assertThat(loaded.getDamage())
+                    .as("position %d", position)
+                    .isIn(
+                            null,
+                            ReplicaDamage.newBuilder()
+                                    .setTail(ReplicaDamage.Tail.INVALID)
+                                    .build());
             assertThat(loaded.getDurable().getEndOffset()).isEqualTo(FIRST_PAYLOAD_BYTES);
             position += length;
         }
@@ -170,7 +179,9 @@ final class DamagedTailTest {
 
     private UnsealedReplica createReplica(StoreType storeType) {
         fixture = new StoreFixture(storeType == StoreType.LOG ? new LogStoreType() : new FileStoreType(), 1, null);
-        return fixture.createReplica();
+        ReplicaHeader header = StoreFixture.HEADER;
+        return fixture.waitFor(fixture.store.createReplica(new ReplicaHeader(
+                header.chunkId(), header.version(), epoch, header.attempt(), header.pipelineId(), false)));
     }
 
     @ParameterizedTest
@@ -188,12 +199,12 @@ final class DamagedTailTest {
         }
     }
 
-    /** A stated length of 2548 ends exactly with the replica. */
+    /** A stated length of 2596 ends exactly with the replica. */
     @ParameterizedTest
     @CsvSource({
         "LOG, 100, 42330, false", "FILE, 100, 42330, false",
         "LOG, 100, 42330, true", "FILE, 100, 42330, true",
-        "LOG, 100, 2548, false", "FILE, 100, 2548, false",
+        "LOG, 100, 2596, false", "FILE, 100, 2596, false",
         "LOG, 0, 42330, false", "FILE, 0, 42330, false"
     })
     void findsPacketsAfterLengthWithTwoDamagedBytes(
@@ -222,16 +233,10 @@ final class DamagedTailTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, false", "false, true"})
+    @CsvSource({"true, false", "false, true", "true, true"})
     void findsPacketAfterEmptyPacketIfItsLengthOrALaterPacketIsDamaged(
             boolean isLengthDamaged, boolean isLastPacketDamaged) throws IOException {
         assertPacketAfterEmptyPacketIsFound(isLengthDamaged, isLastPacketDamaged);
-    }
-
-    @Test
-    @ExpectedFailure("the packets after an empty packet with a damaged length look nested if more damage follows them")
-    void findsPacketBetweenEmptyPacketWithDamagedLengthAndLaterDamage() throws IOException {
-        assertPacketAfterEmptyPacketIsFound(true, true);
     }
 
     @ParameterizedTest
@@ -249,37 +254,83 @@ final class DamagedTailTest {
                         damage -> assertThat(damage.getLaterExtentsList()).isEmpty());
     }
 
-    /** A packet whose header is zeroed counts as a flush point unless it is full. */
+    /** The second packet has a zeroed sector, and the writer built the third before or after its acknowledgement. */
     @ParameterizedTest
     @CsvSource({
-        "1200, true, 100, false",
-        "1200, true, 0, false",
-        "1200, false, 100, true",
-        "65536, true, 100, false",
-        "65536, false, 0, true"
+        "1200, 100, true", "1200, 0, true", "1200, 100, false", "1200, 0, false",
+        "65536, 100, true", "65536, 0, true", "65536, 100, false", "65536, 0, false"
     })
-    void countsFlushPointInHoleOfReorderedWrite(
-            int payloadBytes, boolean isFlushPoint, int zeroIndex, boolean mayBeReorderedWrite) throws IOException {
-        assertMayBeReorderedWrite(payloadBytes, isFlushPoint, zeroIndex, mayBeReorderedWrite);
-    }
-
-    private void assertMayBeReorderedWrite(
-            int payloadBytes, boolean isFlushPoint, int zeroIndex, boolean mayBeReorderedWrite) throws IOException {
+    void reportsAcknowledgedFlushPointAfterHole(int payloadBytes, int zeroIndex, boolean isAcknowledged)
+            throws IOException {
         UnsealedReplica replica = createReplica(StoreType.FILE);
         appendPacket(replica, createRandomBytes(FIRST_PAYLOAD_BYTES), true);
-        byte[] damagedPacket = appendPacket(replica, createRandomBytes(payloadBytes), isFlushPoint);
+        byte[] damagedPacket = appendPacket(replica, createRandomBytes(payloadBytes), true);
+        acknowledgedFlushPoint = (long) FIRST_PAYLOAD_BYTES + (isAcknowledged ? payloadBytes : 0);
         appendPacket(replica, createRandomBytes(LAST_PAYLOAD_BYTES), true);
         locatePacket(StoreType.FILE, damagedPacket);
 
         UnsealedReplica loaded = loadWithBytes(packetPosition + zeroIndex, new byte[SECTOR_BYTES]);
 
-        assertThat(loaded.getDamage().getMayBeReorderedWrite()).isEqualTo(mayBeReorderedWrite);
+        assertThat(loaded.getAcknowledgedFlushPoint()).isEqualTo(acknowledgedFlushPoint);
+        assertThat(loaded.getDamage().getLaterExtentsCount()).isOne();
+        assertThat(loaded.getDamage().getUnsyncedHoleCount()).isOne();
     }
 
+    @ParameterizedTest
+    @EnumSource(StoreType.class)
+    void reportsAcknowledgedFlushPointOfIntactHeaderBeforeInvalidPayload(StoreType storeType) throws IOException {
+        UnsealedReplica replica = createReplica(storeType);
+        appendPacket(replica, createRandomBytes(FIRST_PAYLOAD_BYTES), true);
+        acknowledgedFlushPoint = FIRST_PAYLOAD_BYTES;
+        locatePacket(storeType, appendPacket(replica, createRandomBytes(LAST_PAYLOAD_BYTES), true));
+
+        UnsealedReplica loaded = loadWithBytes(endPosition - SECTOR_BYTES, new byte[SECTOR_BYTES]);
+
+        assertThat(loaded.getAcknowledgedFlushPoint()).isEqualTo(FIRST_PAYLOAD_BYTES);
+    }
+
+    /** A later batch of the log proves the sync of the first hole only. */
     @Test
-    @ExpectedFailure("a full packet with a zeroed header counts as no flush point, so a recovery drops two flushes")
-    void countsFullFlushWithZeroedHeaderInHoleOfReorderedWrite() throws IOException {
-        assertMayBeReorderedWrite(Packets.MAX_PAYLOAD_BYTES, true, 0, false);
+    void countsOnlyHolesThatAreNotKnownToBeSynced() throws IOException {
+        UnsealedReplica replica = createReplica(StoreType.LOG);
+        byte[] syncedPacket = appendPacket(replica, createRandomBytes(FIRST_PAYLOAD_BYTES), true);
+        appendPacket(replica, createRandomBytes(LAST_PAYLOAD_BYTES), true);
+        long offset = replica.getDurable().getEndOffset();
+        byte[] unsyncedPacket = encodePacket(offset, createRandomBytes(10), false);
+        replica.appendPackets(
+                Unpooled.wrappedBuffer(unsyncedPacket, encodePacket(offset + 10, createRandomBytes(20), true)),
+                fixture);
+        fixture.waitUntil(() -> replica.getDurable().getEndOffset() == offset + 30);
+        locatePacket(StoreType.LOG, syncedPacket);
+        storedBytes[packetPosition] ^= 1;
+        storedBytes[Bytes.indexOf(storedBytes, unsyncedPacket)] ^= 1;
+
+        ReplicaDamage damage = loadWithBytes(0, storedBytes).getDamage();
+
+        assertThat(damage.getLaterExtentsCount()).isEqualTo(2);
+        assertThat(damage.getUnsyncedHoleCount()).isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"LOG, false", "LOG, true", "FILE, false", "FILE, true"})
+    void neverReturnsNestedPacketOfVersion1(StoreType storeType, boolean hasNextPacket) throws IOException {
+        epoch = Packets.NO_EPOCH;
+        writeNestedPacket(storeType, hasNextPacket);
+        assertNestedPacketIsIgnored(loadWithBytes(packetPosition, new byte[Packets.VERSION_1_HEADER_BYTES]));
+
+        for (int position = packetPosition; position < endPosition; position++) {
+            for (int mask : ERROR_MASKS) {
+                UnsealedReplica replica = loadWithBytes(position, (byte) (storedBytes[position] ^ mask));
+
+                assertNestedPacketIsIgnored(replica);
+                if (hasNextPacket && replica.getDamage().getLaterExtentsCount() == 0) {
+                    assertThat(position - packetPosition)
+                            .as("the index of a length or offset byte")
+                            .isBetween(Packets.LENGTH_INDEX, Packets.VERSION_1_HEADER_BYTES - 1);
+                    assertThat(replica.getDamage().getTail()).isEqualTo(ReplicaDamage.Tail.DAMAGED);
+                }
+            }
+        }
     }
 
     @Test
@@ -288,7 +339,6 @@ final class DamagedTailTest {
     }
 
     @Test
-    @ExpectedFailure("a torn packet hides the packets in its payload only if the first one repeats its offset")
     void ignoresPacketsFromLowerOffsetInPayloadOfTornWrite() throws IOException {
         assertTornWriteHasNoLaterExtent(TestPackets.FILE_ID);
     }
@@ -296,18 +346,18 @@ final class DamagedTailTest {
     @Test
     void ignoresPacketInPayloadOfPacketThatIsCutShort() throws IOException {
         writeNestedPacket(StoreType.FILE, false);
-        ByteBuffer.wrap(storedBytes).putShort(packetPosition + Packets.LENGTH_INDEX + 1, (short) LAST_PAYLOAD_BYTES);
-        storedBytes[packetPosition] ^= 1;
+        try (DiskFile file = fixture.simulatedDisk.mountDisk().openFile(path)) {
+            file.truncate(endPosition - 1);
+            file.sync();
+        }
 
-        UnsealedReplica loaded = loadWithBytes(0, storedBytes);
+        UnsealedReplica loaded = fixture.restartWithOneReplica(UnsealedReplica.class);
 
         assertThat(loaded.getDamage()).isNull();
         assertThat(loaded.getDurable().getEndOffset()).isEqualTo(FIRST_PAYLOAD_BYTES);
     }
 
     @Test
-    @ExpectedFailure(
-            "a packet's checksum does not cover its position, so one in the payload after a destroyed header looks stored")
     void ignoresPacketInPayloadOfPacketWithDestroyedHeader() throws IOException {
         writeNestedPacket(StoreType.FILE, true);
 
@@ -332,16 +382,16 @@ final class DamagedTailTest {
     }
 
     @Test
-    @ExpectedFailure("a scan reports at most 65,536 intact extents, so a recovery cannot merge the packets after them")
-    void reportsMoreExtentsThanOneMessageHolds() throws IOException {
-        int holeCount = 1 << 16;
+    void reportsEveryIntactExtentOfChunkWithMostPackets() throws IOException {
+        int holeCount = Packets.MAX_CHUNK_PACKET_COUNT / 2;
         int packetBytes = Packets.HEADER_BYTES + 1;
         UnsealedReplica replica = createReplica(StoreType.FILE);
         byte[] firstPacket = appendPacket(replica, createRandomBytes(1), true);
         locatePacket(StoreType.FILE, firstPacket);
         ByteBuf packets = Unpooled.wrappedBuffer(new byte[2 * holeCount * packetBytes]);
         for (int offset = 0; offset < 2 * holeCount; offset++) {
-            Packets.setHeader(packets, offset * packetBytes, TestPackets.FILE_ID, offset, 1, true);
+            Packets.setHeader(
+                    packets, offset * packetBytes, new PacketHeader(TestPackets.FILE_ID, epoch, offset, 1, true));
             packets.setByte(offset * packetBytes + Packets.HEADER_BYTES, 1 - offset % 2);
         }
 
@@ -361,10 +411,7 @@ final class DamagedTailTest {
             Packets.setHeader(
                     Unpooled.wrappedBuffer(payload),
                     index * nestedBytes,
-                    nestedFileId,
-                    offset,
-                    nestedPayloadBytes,
-                    true);
+                    new PacketHeader(nestedFileId, epoch, offset, nestedPayloadBytes, true));
         }
         byte[] tornPacket = appendPacket(replica, payload, false);
         byte[] lastPacket = appendPacket(replica, createRandomBytes(LAST_PAYLOAD_BYTES), true);
@@ -403,12 +450,20 @@ final class DamagedTailTest {
                 .contains((long) FIRST_PAYLOAD_BYTES);
     }
 
-    /** The second packet's payload starts with an intact packet of the same file and offset. */
+    /** The second packet's payload starts with an intact packet of the same file and offset, from another lease. */
     private void writeNestedPacket(StoreType storeType, boolean hasNextPacket) {
         UnsealedReplica replica = createReplica(storeType);
         appendPacket(replica, createRandomBytes(FIRST_PAYLOAD_BYTES), false);
         byte[] payload = createRandomBytes(Packets.HEADER_BYTES + 8);
-        Packets.setHeader(Unpooled.wrappedBuffer(payload), 0, TestPackets.FILE_ID, FIRST_PAYLOAD_BYTES, 4, true);
+        Packets.setHeader(
+                Unpooled.wrappedBuffer(payload),
+                0,
+                new PacketHeader(
+                        TestPackets.FILE_ID,
+                        epoch == Packets.NO_EPOCH ? epoch : epoch - 1,
+                        FIRST_PAYLOAD_BYTES,
+                        4,
+                        true));
         byte[] packet = appendPacket(replica, payload, true);
         if (hasNextPacket) {
             appendPacket(replica, createRandomBytes(LAST_PAYLOAD_BYTES), true);
@@ -430,15 +485,28 @@ final class DamagedTailTest {
 
     /** Returns the bytes of the packet, once it is durable. */
     private byte[] appendPacket(UnsealedReplica replica, byte[] payload, boolean isFlushPoint) {
-        ByteBuf packet = fixture.process.getAllocator().buffer(Packets.HEADER_BYTES + payload.length);
-        packet.writeZero(Packets.HEADER_BYTES).writeBytes(payload);
-        Packets.setHeader(
-                packet, 0, TestPackets.FILE_ID, replica.getDurable().getEndOffset(), payload.length, isFlushPoint);
-        byte[] bytes = ByteBufUtil.getBytes(packet);
+        byte[] bytes = encodePacket(replica.getDurable().getEndOffset(), payload, isFlushPoint);
+        ByteBuf packet = Unpooled.copiedBuffer(bytes);
         int reportCount = fixture.durableReports.size();
         replica.appendPackets(packet, fixture);
         fixture.waitUntil(() -> fixture.durableReports.size() > reportCount);
         return bytes;
+    }
+
+    private byte[] encodePacket(long offset, byte[] payload, boolean isFlushPoint) {
+        byte[] packet = Bytes.concat(new byte[Packets.getHeaderLength(epoch)], payload);
+        Packets.setHeader(
+                Unpooled.wrappedBuffer(packet),
+                0,
+                new PacketHeader(
+                        TestPackets.FILE_ID,
+                        epoch,
+                        offset,
+                        payload.length,
+                        isFlushPoint,
+                        acknowledgedFlushPoint,
+                        null));
+        return packet;
     }
 
     /** Stops the store, and takes a snapshot of its disk. */

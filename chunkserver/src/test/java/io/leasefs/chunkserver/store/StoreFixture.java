@@ -67,7 +67,8 @@ public final class StoreFixture implements AppendListener {
     }
 
     public static ReplicaHeader createHeader(int chunkIndex) {
-        return new ReplicaHeader(new ChunkId(TestPackets.FILE_ID, chunkIndex), 3, 5, 0xFEDC_BA98_7654_3210L, false);
+        return new ReplicaHeader(
+                new ChunkId(TestPackets.FILE_ID, chunkIndex), 3, TestPackets.EPOCH, 5, 0xFEDC_BA98_7654_3210L, false);
     }
 
     /** Cuts the power, if it is on, and returns the new store's inventory. */
@@ -94,7 +95,10 @@ public final class StoreFixture implements AppendListener {
     }
 
     public void appendPacket(UnsealedReplica replica, long offset, int length, boolean isFlushPoint) {
-        replica.appendPackets(TestPackets.createPacket(process.getAllocator(), offset, length, isFlushPoint), this);
+        replica.appendPackets(
+                TestPackets.createPacket(
+                        process.getAllocator(), replica.getPacketEpoch(), offset, length, isFlushPoint),
+                this);
     }
 
     /** Appends packets of random sizes, empty ones included, and a flush point at the end. Waits until it is durable. */

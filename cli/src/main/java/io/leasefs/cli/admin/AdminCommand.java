@@ -26,6 +26,7 @@ import picocli.CommandLine.Parameters;
             DismissFeedsCommand.class,
             ForgetGatewayCommand.class,
             MaintenanceCommand.class,
+            AdminCommand.FinalizeUpgradeCommand.class,
             AdminCommand.DecommissionCommand.class,
             AdminCommand.RecommissionCommand.class,
             AdminCommand.RemoveServerCommand.class,
@@ -54,6 +55,17 @@ public final class AdminCommand {
     abstract static class ChunkServerDecisionCommand extends DecisionCommand {
         @Parameters(paramLabel = "NAME", description = "The chunk server's name.")
         String name;
+    }
+
+    @Command(
+            name = "finalize-upgrade",
+            description =
+                    "Switch to this release's formats, once no server or client of an earlier release remains. This cannot be undone.")
+    static final class FinalizeUpgradeCommand extends DecisionCommand {
+        @Override
+        AdminRequest.Builder createRequest() {
+            return AdminRequest.newBuilder().setFinalizeUpgrade(Empty.getDefaultInstance());
+        }
     }
 
     @Command(name = "resume-expiry", description = "Let retention and the trash delete files again after a restore.")

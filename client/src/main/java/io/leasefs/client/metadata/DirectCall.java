@@ -2,6 +2,7 @@ package io.leasefs.client.metadata;
 
 import io.leasefs.client.runtime.ClientLoop;
 import io.leasefs.client.runtime.Deadline;
+import io.leasefs.protocol.ClusterVersions;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.config.Units;
 import io.leasefs.protocol.error.LeaseFsException;
@@ -43,7 +44,9 @@ final class DirectCall implements ConnectionListener<MetadataResponse>, ClientLo
 
     void sendRequest(MetadataRequest.Builder request) {
         loop.addOperation(this);
-        connection.send(request.setCallId(1).build());
+        connection.send(request.setCallId(1)
+                .setSupportedVersion(ClusterVersions.CURRENT_VERSION)
+                .build());
     }
 
     @Override

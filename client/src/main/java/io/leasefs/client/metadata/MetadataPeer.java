@@ -1,6 +1,7 @@
 package io.leasefs.client.metadata;
 
 import com.google.common.primitives.Longs;
+import io.leasefs.protocol.ClusterVersions;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.Connection;
@@ -91,7 +92,9 @@ final class MetadataPeer implements ConnectionListener<MetadataResponse> {
             isConnecting = true;
             connectNanos = clock.getNanos();
         }
-        connection.send(request);
+        connection.send(request.toBuilder()
+                .setSupportedVersion(ClusterVersions.CURRENT_VERSION)
+                .build());
     }
 
     /**

@@ -48,7 +48,7 @@ final class Block {
             int skippedBytes = (int) (offset - Packets.getStartOffset(piece.packets, packetIndex));
             int copyBytes = (int) Math.min(target.remaining(), packetEndOffset - offset);
             target.limit(target.position() + copyBytes);
-            piece.packets.getBytes(packetIndex + Packets.HEADER_BYTES + skippedBytes, target);
+            piece.packets.getBytes(Packets.getPayloadIndex(piece.packets, packetIndex) + skippedBytes, target);
             target.limit(targetLimit);
             offset += copyBytes;
         }

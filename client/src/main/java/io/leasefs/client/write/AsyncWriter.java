@@ -1,9 +1,11 @@
 package io.leasefs.client.write;
 
 import io.leasefs.client.runtime.ClientLoop;
+import io.leasefs.protocol.CaptureTime;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ErrorCode;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -31,6 +33,14 @@ public final class AsyncWriter {
      */
     public CompletableFuture<Void> write(ByteBuffer source) {
         return writer.buffer.write(source);
+    }
+
+    /**
+     * Makes the next written byte start a packet that stores {@code time}, which is then as durable as that byte. It neither blocks nor
+     * flushes. A stream that was opened before {@code admin finalize-upgrade} stores no times.
+     */
+    public void startPacket(CaptureTime time) {
+        writer.buffer.startPacket(Objects.requireNonNull(time));
     }
 
     /** Makes the end of all earlier writes a flush point, and returns it once it is durable on three servers. */

@@ -168,6 +168,7 @@ final class ChunkCreator {
                     .setFileId(lease.lease().getFileId())
                     .setChunkIndex(nextChunkIndex + attempts.size())
                     .setVersion(lease.lease().getEpoch())
+                    .setPacketVersion(lease.packetVersion())
                     .setAttempt(++lastAttemptNumber)
                     .setPipelineId(loop.getRandom().nextLong() | 1)
                     .addAllMembers(pipeline.getMembersList())

@@ -79,12 +79,18 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
     ChunkWriter(WriterGroup group, Session session, LeaseGrant grant, String path) {
         this.group = group;
         this.loop = group.eventLoop;
-        this.lease = new WriterLease(session, grant.getLease());
+        this.lease = new WriterLease(session, grant.getLease(), grant.getPacketVersion());
         this.path = path;
         this.waitClock = new PauseTolerantClock(loop, TICK_NANOS);
         long chunkSizeBytes = session.getChunkSizeBytes();
-        this.buffer =
-                new WriteBuffer(group, getFileId(), grant.getLength(), chunkSizeBytes, this::advanceStream, this::fail);
+        this.buffer = new WriteBuffer(
+                group,
+                getFileId(),
+                lease.getPacketEpoch(),
+                grant.getLength(),
+                chunkSizeBytes,
+                this::advanceStream,
+                this::fail);
         this.window = new SendWindow(grant.getLength(), buffer::releaseBatch);
         this.planner = new ReservePlanner(chunkSizeBytes, loop.getRandom());
         this.sender = new PacketSender(group, chunks, window, () -> planner.recordLoss(loop.getNanoTime()));

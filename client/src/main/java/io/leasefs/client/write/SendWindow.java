@@ -85,6 +85,7 @@ final class SendWindow {
                     && (allowsFlushPoints || !Packets.isFlushPoint(batch, index))
                     && Packets.getEndOffset(batch, index) <= chunk.getLimitOffset()
                     && index + Packets.getPacketLength(batch, index) - startIndex <= maxBytes) {
+                chunk.countPacket(Packets.getEndOffset(batch, index));
                 index += Packets.getPacketLength(batch, index);
             }
             if (index == startIndex) {

@@ -2,6 +2,7 @@ package io.leasefs.client.write;
 
 import static java.util.Objects.requireNonNull;
 
+import io.leasefs.protocol.CaptureTime;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ErrorCode;
@@ -48,6 +49,8 @@ final class WriteBuffer {
     private sealed interface BlockedCall {}
 
     private record BlockedFlush(CompletableFuture<Long> result) implements BlockedCall {}
+
+    private record BlockedPacketStart(CaptureTime time) implements BlockedCall {}
 
     /** Whoever completes this future first takes it out of the queue, so that {@code source} is not read afterwards. */
     private final class BlockedWrite extends CompletableFuture<Void> implements BlockedCall {
@@ -110,8 +113,7 @@ final class WriteBuffer {
     }
 
     private final WriterGroup group;
-    private final long fileId;
-    private final int maxPacketPayloadBytes;
+    private final PacketBatch.Source batchSource;
     private final Runnable drainTask;
     private final Consumer<LeaseFsException> overflowHandler;
     private final Deque<BlockedCall> blockedCalls = new ArrayDeque<>(0);
@@ -120,7 +122,9 @@ final class WriteBuffer {
     private @Nullable PacketBatch openBatch;
     private @Nullable LeaseFsException failure;
     private long writtenOffset;
+    private @Nullable CaptureTime nextCaptureTime;
     private long lastFlushPoint;
+    private long acknowledgedFlushPoint;
     private long bufferedBytes;
     private boolean hasWritten;
     private boolean hasFlushed;
@@ -138,17 +142,22 @@ final class WriteBuffer {
     WriteBuffer(
             WriterGroup group,
             long fileId,
+            long packetEpoch,
             long startOffset,
             long chunkSizeBytes,
             Runnable drainTask,
             Consumer<LeaseFsException> overflowHandler) {
         this.group = group;
-        this.fileId = fileId;
-        this.maxPacketPayloadBytes = (int) Math.min(Packets.MAX_PAYLOAD_BYTES, chunkSizeBytes);
+        this.batchSource = new PacketBatch.Source(
+                fileId,
+                packetEpoch,
+                (int) Math.min(Packets.MAX_PAYLOAD_BYTES, chunkSizeBytes),
+                () -> acknowledgedFlushPoint);
         this.drainTask = drainTask;
         this.overflowHandler = overflowHandler;
         this.writtenOffset = startOffset;
         this.lastFlushPoint = startOffset;
+        this.acknowledgedFlushPoint = startOffset;
     }
 
     synchronized CompletableFuture<Void> write(ByteBuffer source) {
@@ -163,6 +172,18 @@ final class WriteBuffer {
         blockedCalls.add(write);
         scheduleDrain();
         return write;
+    }
+
+    /** A refusal is reported by the next write. */
+    synchronized void startPacket(CaptureTime time) {
+        if (batchSource.packetEpoch() == Packets.NO_EPOCH || findRefusal() != null) {
+            return;
+        }
+        if (blockedCalls.isEmpty()) {
+            nextCaptureTime = time;
+        } else {
+            blockedCalls.add(new BlockedPacketStart(time));
+        }
     }
 
     synchronized CompletableFuture<Long> flush() {
@@ -235,6 +256,7 @@ final class WriteBuffer {
         while (true) {
             PendingFlush flush;
             synchronized (this) {
+                acknowledgedFlushPoint = flushedLength;
                 flush = pendingFlushes.peek();
                 if (flush == null || flush.flushPoint > flushedLength) {
                     return;
@@ -264,8 +286,13 @@ final class WriteBuffer {
                 releaseBatch(finishedBatches.remove());
             }
             pendingFlushes.forEach(flush -> results.add(flush.result));
-            blockedCalls.forEach(
-                    call -> results.add(call instanceof BlockedFlush flush ? flush.result : (BlockedWrite) call));
+            for (BlockedCall call : blockedCalls) {
+                if (call instanceof BlockedFlush flush) {
+                    results.add(flush.result);
+                } else if (call instanceof BlockedWrite write) {
+                    results.add(write);
+                }
+            }
             pendingFlushes.clear();
             blockedCalls.clear();
         }
@@ -310,6 +337,8 @@ final class WriteBuffer {
                     break;
                 }
                 completedWrites.add(write);
+            } else if (call instanceof BlockedPacketStart start) {
+                nextCaptureTime = start.time;
             } else {
                 addFlush(((BlockedFlush) call).result);
             }
@@ -322,7 +351,8 @@ final class WriteBuffer {
     private boolean copyBytes(ByteBuffer source) {
         while (source.hasRemaining()) {
             int sliceBytes = Math.min(source.remaining(), MAX_SLICE_BYTES);
-            if (openBatch != null && openBatch.getRemainingPayloadBytes() >= sliceBytes) {
+            int requiredBytes = sliceBytes + (nextCaptureTime == null ? 0 : Packets.HEADER_BYTES);
+            if (openBatch != null && openBatch.getRemainingPayloadBytes() >= requiredBytes) {
                 appendBytes(openBatch, source, sliceBytes);
             } else if (!copyToNewBatches(source, sliceBytes)) {
                 return false;
@@ -345,8 +375,8 @@ final class WriteBuffer {
         // Batches grow with the unflushed length, so that a bulk copy travels in large messages.
         int unflushedBytes = (int) Math.min(writtenOffset - lastFlushPoint, maxBatchBytes);
         int lastCapacity = Math.max(Math.max(lastBatchBytes, MIN_BATCH_PAYLOAD_BYTES), unflushedBytes);
-        if (!acquireMemory(fullBatchCount * PacketBatch.computeCapacity(maxBatchBytes, maxPacketPayloadBytes)
-                + PacketBatch.computeCapacity(lastCapacity, maxPacketPayloadBytes))) {
+        if (!acquireMemory(fullBatchCount * batchSource.computeCapacity(maxBatchBytes)
+                + batchSource.computeCapacity(lastCapacity))) {
             return false;
         }
         for (int index = 0; index < fullBatchCount; index++) {
@@ -360,13 +390,16 @@ final class WriteBuffer {
     }
 
     private void appendBytes(PacketBatch batch, ByteBuffer source, int byteCount) {
+        if (nextCaptureTime != null) {
+            batch.startPacket(nextCaptureTime);
+            nextCaptureTime = null;
+        }
         batch.appendBytes(source, byteCount);
         writtenOffset += byteCount;
     }
 
     private PacketBatch createBatch(int payloadCapacity) {
-        return new PacketBatch(
-                group.loop.getAllocator(), fileId, writtenOffset, payloadCapacity, maxPacketPayloadBytes);
+        return new PacketBatch(group.loop.getAllocator(), batchSource, writtenOffset, payloadCapacity);
     }
 
     private boolean acquireMemory(int byteCount) {
@@ -409,8 +442,8 @@ final class WriteBuffer {
             return;
         }
         if (openBatch == null) {
-            group.budget.forceAcquire(Packets.HEADER_BYTES);
-            bufferedBytes += Packets.HEADER_BYTES;
+            group.budget.forceAcquire(batchSource.computeCapacity(0));
+            bufferedBytes += batchSource.computeCapacity(0);
             openBatch = createBatch(0);
         }
         finishedBatches.add(openBatch.finishBatch(true));

@@ -2,6 +2,7 @@ package io.leasefs.client.write;
 
 import com.google.common.collect.Lists;
 import io.leasefs.client.write.SuspectServers.Cause;
+import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.pipeline.WriteStream;
 import io.leasefs.protocol.wire.ChunkSeal;
@@ -51,6 +52,7 @@ final class WriterChunk implements WriteStream.Listener {
     private boolean hasDeferredPackets;
     private long limitOffset;
     private long sentPosition;
+    private int packetCount;
 
     WriterChunk(WriterGroup group, CreateReplica replica, boolean isInOneDomain, Listener listener) {
         this.replica = replica;
@@ -105,6 +107,13 @@ final class WriterChunk implements WriteStream.Listener {
     void avoidSplitFlush(long flushPoint, long flushBytes) {
         if (flushPoint + flushBytes > limitOffset && flushBytes <= replica.getCapacityBytes() / 4) {
             limitOffset = Math.min(limitOffset, flushPoint);
+        }
+    }
+
+    /** Counts a packet that is about to be sent. The last one that fits is left for an empty flush packet. */
+    void countPacket(long endOffset) {
+        if (++packetCount == Packets.MAX_CHUNK_PACKET_COUNT - 1) {
+            limitOffset = endOffset;
         }
     }
 

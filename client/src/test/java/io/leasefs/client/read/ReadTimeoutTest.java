@@ -2,6 +2,7 @@ package io.leasefs.client.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leasefs.protocol.PacketHeader;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.read.ReadListener;
@@ -103,7 +104,7 @@ class ReadTimeoutTest implements ReadListener {
 
     private static ByteBuf createPacket() {
         ByteBuf packet = Unpooled.buffer().writeZero(Packets.HEADER_BYTES + 1);
-        Packets.setHeader(packet, 0, 1, 0, 1, true);
+        Packets.setHeader(packet, 0, new PacketHeader(1, 1, 0, 1, true));
         return packet;
     }
 }

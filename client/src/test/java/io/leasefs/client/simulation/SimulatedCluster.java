@@ -1,6 +1,7 @@
 package io.leasefs.client.simulation;
 
 import io.leasefs.client.ClientConfig;
+import io.leasefs.metadata.namespace.LogFormat;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.testkit.Scheduler;
 import io.leasefs.testkit.SimulatedCredentials;
@@ -30,6 +31,12 @@ public final class SimulatedCluster extends SimulatedServers {
         var cluster = new SimulatedCluster(new Scheduler(seed), options);
         cluster.startServers();
         return cluster;
+    }
+
+    /** Makes the first log entry one of release 0.3.0, so that the cluster is upgraded but not finalized. Precedes the servers' start. */
+    public void startLogWithPreviousRelease() {
+        getLogGroup().setCommonFormatVersion(LogFormat.VERSION_7);
+        observeEdits((_, _) -> getLogGroup().setCommonFormatVersion(LogFormat.CURRENT_VERSION));
     }
 
     public List<SimulatedClient> getClients() {

@@ -11,6 +11,7 @@ import io.leasefs.metadata.wire.LogEntry;
 import io.leasefs.metadata.wire.LossCheck;
 import io.leasefs.metadata.wire.Maintenance;
 import io.leasefs.metadata.wire.ServerLossChecks;
+import io.leasefs.protocol.ClusterVersions;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.Delete;
@@ -58,6 +59,7 @@ public final class MetadataState {
     private final UnfencedChunkCollector unfencedChunks;
     private final UnregisteredServerTable unregisteredServers;
     private long appliedIndex;
+    private int clusterVersion;
     private Maintenance maintenance;
     private List<HoldRecord> holdsToLoad;
 
@@ -65,6 +67,7 @@ public final class MetadataState {
     public MetadataState(ImageHeader header) {
         var broadcaster = new Broadcaster(listeners);
         appliedIndex = header.getAppliedIndex();
+        clusterVersion = header.getClusterVersion();
         maintenance = header.getMaintenance();
         idAllocator = new IdAllocator(header.getIdCounters());
         namespace = new Namespace(idAllocator, broadcaster, this::getTrashEditor);
@@ -149,6 +152,7 @@ public final class MetadataState {
     private StateSnapshot takeSnapshot(Maintenance storedMaintenance) {
         ImageHeader header = LogFormat.setVersion(ImageHeader.newBuilder(), getLogFormatVersion())
                 .setAppliedIndex(appliedIndex)
+                .setClusterVersion(clusterVersion)
                 .setMaintenance(storedMaintenance)
                 .setExpiryClockMillis(namespace.getExpiryClockMillis())
                 .setIdCounters(idAllocator.encodeCounters())
@@ -181,6 +185,11 @@ public final class MetadataState {
     /** Returns the highest version of an applied entry, whose rules then apply permanently. */
     public int getLogFormatVersion() {
         return namespace.getLogFormatVersion();
+    }
+
+    /** Returns one of {@link ClusterVersions}. It never falls, except by a restore of an earlier backup. */
+    public int getClusterVersion() {
+        return clusterVersion;
     }
 
     public LogPosition getAppliedPosition() {
@@ -309,6 +318,9 @@ public final class MetadataState {
         if (startsVersion8) {
             feedEditor.splitSharedFeeds();
         }
+        if (appliedIndex == 0 && version >= LogFormat.VERSION_8) {
+            clusterVersion = ClusterVersions.VERSION_1;
+        }
         appliedIndex = index;
         namespace.advanceExpiryClock(entry.getExpiryClockMillis());
         namespace.advanceChangeClock(Math.max(entry.getTimeMillis(), entry.getChangeClockMillis()));
@@ -372,6 +384,7 @@ public final class MetadataState {
                 maintenance = maintenance.toBuilder()
                         .setRebalanceBytesPerSecond(edit.getRebalanceBytesPerSecond())
                         .build();
+            case RAISE_CLUSTER_VERSION -> clusterVersion = Math.max(clusterVersion, edit.getRaiseClusterVersion());
             case RECORD_LOSS_GENERATION -> recordLoss(edit.getRecordLossGeneration());
             case RESUME_EXPIRY ->
                 maintenance = maintenance.toBuilder().clearIsExpirySuspended().build();

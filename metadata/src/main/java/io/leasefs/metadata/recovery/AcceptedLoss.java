@@ -114,7 +114,7 @@ final class AcceptedLoss {
     String findRefusal(Collection<ChunkRecovery> recoveries, List<ChunkEvidence> chunks, boolean isViewComplete) {
         boolean wasLonger = decideOpenChunks(chunks).length() < maxLength;
         for (ChunkRecovery recovery : recoveries) {
-            if (recovery.getEvidence().isEndProven()) {
+            if (recovery.getEvidence().permitsClose()) {
                 continue;
             }
             List<String> responsiveNames = recovery.listUnansweredServers(true);

@@ -33,7 +33,7 @@ record ChunkEvidence(int chunkIndex, List<FenceResult> answers, boolean isComple
     }
 
     /**
-     * Returns the packets to keep. They include every committed packet if {@link #isEndProven}.
+     * Returns the packets to keep. They include every committed packet if a replica is continuous.
      *
      * <p>A commit needs all three members, so each continuous replica holds all committed packets, and the shortest adds
      * the fewest uncommitted ones. Any other replica may be rolled back or damaged, so without a continuous answer the
@@ -48,40 +48,41 @@ record ChunkEvidence(int chunkIndex, List<FenceResult> answers, boolean isComple
     }
 
     /**
-     * Returns whether no packet after {@link #selectExtent} can have been committed. An absent replica never shows that,
-     * and a damaged one only if its last stored packet is intact and within the extent.
-     *
-     * <p>A power loss can tear the same unacknowledged write on every member. If all three replicas are present, a tail
-     * that may be torn is therefore accepted too: the alternative is damage to the same packet on all three. So is
-     * a hole in the last flush that each of the three can explain by a write that was stored out of order.
+     * Returns whether the file may close without the packets after {@link #selectExtent}. Only a continuous replica proves that none was
+     * committed. Otherwise every member must have answered, and one replica must end there or have invalid bytes that may be an
+     * interrupted write. A power loss can interrupt one write on all members, but with fewer than three replicas the same bytes may be the
+     * damaged remainder of an acknowledged one.
      */
-    boolean isEndProven() {
+    boolean permitsClose() {
         if (hasContinuousReplica()) {
             return true;
         }
         long endOffset = mergeExtents().getEndOffset();
-        boolean acceptsTornTail = countReplicas() == Protocols.REPLICA_COUNT;
+        List<ReplicaDamage> damages =
+                streamReplicas().map(FenceResult::getDamage).toList();
         // A read error may hide intact packets. Those after it show that the shorter replicas may be rolled back.
-        if (streamReplicas()
-                .map(FenceResult::getDamage)
-                .anyMatch(damage -> damage.getHasReadError() && hasPacketsAfter(damage, endOffset))) {
+        if (!isComplete
+                || damages.stream()
+                        .anyMatch(damage -> damage.getHasReadError() && countExtentsAfter(damage, endOffset) > 0)) {
             return false;
         }
-        if (isComplete
-                && acceptsTornTail
-                && streamReplicas()
-                        .map(FenceResult::getDamage)
-                        .allMatch(damage ->
-                                damage.getMayBeReorderedWrite() && damage.getTail() != ReplicaDamage.Tail.DAMAGED)) {
-            return true;
-        }
-        return isComplete
-                && streamReplicas()
-                        .map(FenceResult::getDamage)
-                        .filter(damage -> !hasPacketsAfter(damage, endOffset))
-                        .map(ReplicaDamage::getTail)
-                        .anyMatch(tail -> tail == ReplicaDamage.Tail.INTACT
-                                || (tail == ReplicaDamage.Tail.POSSIBLY_TORN && acceptsTornTail));
+        return damages.stream()
+                .map(damage -> classifyBytesAt(damage, endOffset))
+                .anyMatch(tail -> tail == ReplicaDamage.Tail.INTACT
+                        || (tail == ReplicaDamage.Tail.INVALID && damages.size() == Protocols.REPLICA_COUNT));
+    }
+
+    /** Returns the greatest flush point that a packet header states as acknowledged, or 0. */
+    long findAcknowledgedFlushPoint() {
+        return streamReplicas()
+                .mapToLong(FenceResult::getAcknowledgedFlushPoint)
+                .max()
+                .orElse(0);
+    }
+
+    /** Returns the epoch of the chunk's packets, which is 0 in version 1. */
+    long findPacketEpoch() {
+        return streamReplicas().mapToLong(FenceResult::getPacketEpoch).max().orElse(0);
     }
 
     /**
@@ -118,18 +119,28 @@ record ChunkEvidence(int chunkIndex, List<FenceResult> answers, boolean isComple
         return endOffsets.getCount() == Protocols.REPLICA_COUNT ? endOffsets.getMin() : 0;
     }
 
-    /** Returns the greatest flush point in any intact packet, also beyond {@link #selectExtent}. */
+    /** Returns the greatest flush point that any intact packet or header states, also beyond {@link #selectExtent}. */
     long findMaxFlushPoint() {
         return streamReplicas()
                 .flatMap(answer -> Stream.concat(
                         Stream.of(answer.getDurable()), answer.getDamage().getLaterExtentsList().stream()))
                 .mapToLong(Progress::getFlushPoint)
-                .max()
-                .orElse(0);
+                .reduce(findAcknowledgedFlushPoint(), Math::max);
     }
 
-    private static boolean hasPacketsAfter(ReplicaDamage damage, long offset) {
-        return damage.getLaterExtentsList().stream().anyMatch(extent -> extent.getEndOffset() > offset);
+    /** Describes what a replica stores in place of the packet at {@code offset}, which no replica has intact. */
+    private static ReplicaDamage.Tail classifyBytesAt(ReplicaDamage damage, long offset) {
+        long extentCount = countExtentsAfter(damage, offset);
+        if (extentCount == 0) {
+            return damage.getTail();
+        }
+        return extentCount <= damage.getUnsyncedHoleCount() ? ReplicaDamage.Tail.INVALID : ReplicaDamage.Tail.DAMAGED;
+    }
+
+    private static long countExtentsAfter(ReplicaDamage damage, long offset) {
+        return damage.getLaterExtentsList().stream()
+                .filter(extent -> extent.getEndOffset() > offset)
+                .count();
     }
 
     private Optional<Progress> findCommitted() {

@@ -251,6 +251,7 @@ final class ChunkRecovery {
                 .setChunkIndex(chunkId.chunkIndex())
                 .setVersion(version)
                 .setExtent(extent)
+                .setPacketEpoch(getEvidence().findPacketEpoch())
                 .setPipelineId(pipelineId)
                 .build();
         copies.tryStartCopy(

@@ -10,7 +10,7 @@ import io.leasefs.metadata.namespace.LogFormat;
 import io.leasefs.metadata.recovery.RecoveryDecision.AwaitMembers;
 import io.leasefs.metadata.recovery.RecoveryDecision.BytesMissing;
 import io.leasefs.metadata.recovery.RecoveryDecision.CloseFile;
-import io.leasefs.metadata.recovery.RecoveryDecision.EndUnproven;
+import io.leasefs.metadata.recovery.RecoveryDecision.EndDamaged;
 import io.leasefs.metadata.recovery.RecoveryDecision.ReplicasLost;
 import io.leasefs.metadata.repair.CopyScheduler;
 import io.leasefs.metadata.replica.ScanScheduler;
@@ -206,7 +206,7 @@ final class FileRecovery {
                         "recovery_data_missing",
                         "No pipeline member has a replica of open chunk %d of %s.".formatted(chunkIndex, path),
                         "Restore a disk that holds the chunk. Otherwise " + acceptLoss);
-            case EndUnproven(int chunkIndex, long intactEndOffset) ->
+            case EndDamaged(int chunkIndex, long intactEndOffset) ->
                 createAlert(
                         "recovery_data_missing",
                         "Every remaining replica of open chunk %d of %s is damaged, and flushed bytes may follow offset %d."

@@ -17,7 +17,7 @@ sealed interface RecoveryDecision {
     record ReplicasLost(int chunkIndex) implements RecoveryDecision {}
 
     /** Every remaining replica of the chunk is damaged, and packets after {@code intactEndOffset} may have been committed. */
-    record EndUnproven(int chunkIndex, long intactEndOffset) implements RecoveryDecision {}
+    record EndDamaged(int chunkIndex, long intactEndOffset) implements RecoveryDecision {}
 
     /** The extents are contiguous up to {@code coveredLength} only, which is below a known flush point. */
     record BytesMissing(long coveredLength, long flushPoint) implements RecoveryDecision {}
@@ -38,16 +38,20 @@ sealed interface RecoveryDecision {
         long length = loggedFlushPoint;
         for (ChunkEvidence chunk : chunks) {
             Progress extent = chunk.selectExtent();
-            if (!acceptsLoss && !chunk.isEndProven()) {
+            if (!acceptsLoss && !chunk.permitsClose()) {
                 if (!chunk.isComplete()) {
                     return new AwaitMembers(chunk.chunkIndex());
                 }
                 return chunk.hasReplica()
-                        ? new EndUnproven(chunk.chunkIndex(), extent.getEndOffset())
+                        ? new EndDamaged(chunk.chunkIndex(), extent.getEndOffset())
                         : new ReplicasLost(chunk.chunkIndex());
             }
             extents.add(extent);
-            length = Math.max(length, acceptsLoss ? extent.getFlushPoint() : chunk.selectFlushPoint());
+            length = Math.max(
+                    length,
+                    acceptsLoss
+                            ? extent.getFlushPoint()
+                            : Math.max(chunk.selectFlushPoint(), chunk.findAcknowledgedFlushPoint()));
         }
         long coveredLength = sealedLength;
         // Extents follow the order of the chunks, so a chunk that starts beyond all earlier ones cannot get an extent.

@@ -110,8 +110,10 @@ public final class CommandSender {
         if (command == null) {
             return;
         }
-        stream.sendCommand(
-                command.setTerm(term).setPosition(state.getAppliedPosition()).build());
+        stream.sendCommand(command.setTerm(term)
+                .setPosition(state.getAppliedPosition())
+                .setClusterVersion(state.getClusterVersion())
+                .build());
     }
 
     private static int countItems(ReportCommand.Builder command) {

@@ -1,6 +1,7 @@
 package io.leasefs.metadata.report;
 
 import io.leasefs.metadata.namespace.ChunkServerTable;
+import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.placement.ReplicaPlacer;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.wire.ReportCommand;
@@ -13,6 +14,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The chunk servers that have reported to this metadata server, and the life cycle of their streams. */
@@ -22,6 +24,7 @@ public final class ServerDirectory {
     private final Long2ObjectLinkedOpenHashMap<ServerState> servers = new Long2ObjectLinkedOpenHashMap<>();
     private final OfflineDisks offlineDisks;
     private final ChunkServerTable registrations;
+    private final IntSupplier clusterVersion;
     private final long chunkSizeBytes;
 
     /** Null after a change of any server's eligibility. */
@@ -31,11 +34,11 @@ public final class ServerDirectory {
     private @Nullable Boolean hasSeveralDomains;
     private Set<Long> suspendedStorageIds = Set.of();
 
-    public ServerDirectory(
-            ChunkServerTable registrations, long chunkSizeBytes, Duration offlineDiskTimeout, LocationStore store) {
+    public ServerDirectory(MetadataState state, long chunkSizeBytes, Duration offlineDiskTimeout, LocationStore store) {
         this.offlineDisks = new OfflineDisks(offlineDiskTimeout);
         this.slots = store.slots;
-        this.registrations = registrations;
+        this.registrations = state.getChunkServers();
+        this.clusterVersion = state::getClusterVersion;
         this.chunkSizeBytes = chunkSizeBytes;
     }
 
@@ -140,7 +143,7 @@ public final class ServerDirectory {
         long storageId = hello.getEndpoint().getStorageId();
         ServerState server = servers.get(storageId);
         if (server == null) {
-            server = new ServerState(hello);
+            server = new ServerState(hello, clusterVersion);
         }
         var stream = new ReportStream(connection, server);
         stream.slot = slots.allocateSlot(stream, storageId);

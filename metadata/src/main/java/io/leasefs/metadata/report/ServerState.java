@@ -9,6 +9,7 @@ import io.leasefs.protocol.wire.ServerHello;
 import io.leasefs.protocol.wire.ServerUsage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What one chunk server has reported about itself. It exists while the server has a stream that is not retired. */
@@ -34,7 +35,10 @@ public final class ServerState implements PlacementCandidate {
     @Nullable
     ChunkServerRecord registration;
 
-    ServerState(ServerHello hello) {
+    private final IntSupplier clusterVersion;
+
+    ServerState(ServerHello hello, IntSupplier clusterVersion) {
+        this.clusterVersion = clusterVersion;
         this.hello = hello;
     }
 
@@ -88,7 +92,12 @@ public final class ServerState implements PlacementCandidate {
 
     /** Returns whether the server is a member and is not decommissioned. */
     public boolean isInService() {
-        return registration != null && ChunkServerTable.isInService(registration);
+        return registration != null && ChunkServerTable.isInService(registration) && !isOutdated();
+    }
+
+    /** Returns whether the server's release lacks the cluster version. It serves its replicas, but gets no new ones. */
+    public boolean isOutdated() {
+        return hello.getSupportedVersion() < clusterVersion.getAsInt();
     }
 
     /** Returns whether the server gets no new replica, while its present ones count. */

@@ -33,6 +33,7 @@ public final class ClientConnection implements ConnectionListener<MetadataReques
     private final BiConsumer<MetadataRequest, Consumer<MetadataResponse>> requestHandler;
     private final Set<ClientConnection> refusedConnections;
     private final MembershipAnnouncer membershipAnnouncer;
+    private final Runnable closeListener;
     private final Queue<MetadataRequest> queuedPageCalls = new ArrayDeque<>();
     private Membership announcedMembership = Membership.getDefaultInstance();
     private int pendingCallCount;
@@ -51,11 +52,13 @@ public final class ClientConnection implements ConnectionListener<MetadataReques
             EditLog editLog,
             Set<ClientConnection> refusedConnections,
             MembershipAnnouncer membershipAnnouncer,
+            Runnable closeListener,
             BiConsumer<MetadataRequest, Consumer<MetadataResponse>> requestHandler) {
         this.connection = connection;
         this.editLog = editLog;
         this.refusedConnections = refusedConnections;
         this.membershipAnnouncer = membershipAnnouncer;
+        this.closeListener = closeListener;
         this.requestHandler = requestHandler;
     }
 
@@ -107,6 +110,7 @@ public final class ClientConnection implements ConnectionListener<MetadataReques
         queuedPageCalls.clear();
         refusedConnections.remove(this);
         membershipAnnouncer.removeConnection(this);
+        closeListener.run();
     }
 
     /** Tells the client that this server leads now, which spares it polling. */

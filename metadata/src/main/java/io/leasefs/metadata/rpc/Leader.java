@@ -63,7 +63,7 @@ public final class Leader implements LeaderContext {
                 editLog,
                 term,
                 expiryClock::getMillis,
-                state::getLogFormatVersion,
+                () -> getMinFormatVersion(state, editLog),
                 state.getNamespace().getChangeClockMillis());
         growthRecorder = new GrowthRecorder(loop, state, storage.getFlushTracker(), editBatcher);
         readBatcher = new ReadBatcher(loop, editLog);
@@ -188,6 +188,13 @@ public final class Leader implements LeaderContext {
                         || sessionMonitor.isSearchingForLeader(file.lease().sessionId()))) {
             sessionMonitor.renewSession(file.lease().sessionId());
         }
+    }
+
+    /** A new cluster starts with the current formats although a member has not stated its version yet. */
+    private static int getMinFormatVersion(MetadataState state, EditLog editLog) {
+        return state.getAppliedIndex() == 0 && editLog.getCommonFormatVersion() == 0
+                ? LogFormat.CURRENT_VERSION
+                : state.getLogFormatVersion();
     }
 
     private void runPeriodicWork() {

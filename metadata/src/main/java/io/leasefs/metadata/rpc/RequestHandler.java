@@ -12,6 +12,8 @@ import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.storage.StorageLeader;
 import io.leasefs.metadata.storage.StorageManager;
 import io.leasefs.metadata.wire.Edit;
+import io.leasefs.protocol.ClusterVersions;
+import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.error.NoSpaceException;
 import io.leasefs.protocol.runtime.Connection;
@@ -215,10 +217,19 @@ final class RequestHandler {
         epochSteps.proposeClientEdit(
                 request,
                 response -> answerAfterFences(
-                        response,
+                        addPacketVersion(response),
                         request.hasClose()
                                 ? result -> answerClose(request.getClose().getLease(), result, callback)
                                 : callback));
+    }
+
+    private MetadataResponse addPacketVersion(MetadataResponse response) {
+        if (!response.getEditResult().hasLease() || state.getClusterVersion() < ClusterVersions.VERSION_1) {
+            return response;
+        }
+        MetadataResponse.Builder result = response.toBuilder();
+        result.getEditResultBuilder().getLeaseBuilder().setPacketVersion(Packets.VERSION);
+        return result.build();
     }
 
     private MetadataResponse addSessionSettings(MetadataResponse response) {

@@ -110,6 +110,7 @@ public final class AdminCommands {
                     scope.proposeEdit(Edit.newBuilder().setResumeExpiry(Empty.getDefaultInstance()), callback);
                 case READ_BACKUP,
                         READ_AUDIT,
+                        FINALIZE_UPGRADE,
                         TRANSFER_LEADERSHIP_ADDRESS,
                         SET_MEMBERS,
                         OVERRIDE_VOTE_GATE,

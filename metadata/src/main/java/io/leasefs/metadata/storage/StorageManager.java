@@ -75,8 +75,7 @@ public final class StorageManager {
         this.loop = loop;
         this.settings = settings;
         this.state = state;
-        directory = new ServerDirectory(
-                state.getChunkServers(), settings.chunkSizeBytes(), settings.deadServerTimeout(), locations);
+        directory = new ServerDirectory(state, settings.chunkSizeBytes(), settings.deadServerTimeout(), locations);
         replicas = new ReplicaIndex(state, directory, locations);
         receiver = new ReportReceiver(loop, workerPool, state, directory, replicas);
         sweeper = new LocationSweeper(loop, workerPool, directory, replicas);
@@ -142,6 +141,10 @@ public final class StorageManager {
 
     public @Nullable StorageLeader findLeader() {
         return leader;
+    }
+
+    public ServerDirectory getDirectory() {
+        return directory;
     }
 
     public LocationReader getLocationReader() {

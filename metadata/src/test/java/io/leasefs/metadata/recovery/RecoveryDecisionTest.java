@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leasefs.metadata.recovery.RecoveryDecision.AwaitMembers;
 import io.leasefs.metadata.recovery.RecoveryDecision.BytesMissing;
 import io.leasefs.metadata.recovery.RecoveryDecision.CloseFile;
-import io.leasefs.metadata.recovery.RecoveryDecision.EndUnproven;
+import io.leasefs.metadata.recovery.RecoveryDecision.EndDamaged;
 import io.leasefs.metadata.recovery.RecoveryDecision.ReplicasLost;
 import io.leasefs.protocol.wire.ChunkSeal;
 import io.leasefs.protocol.wire.FenceResult;
@@ -109,7 +109,7 @@ class RecoveryDecisionTest {
         FenceResult damaged = createDamaged(100, Tail.INTACT, 200, 500);
         var chunks = List.of(createEvidence(0, true, damaged, damaged, damaged));
 
-        assertThat(decideRecovery(0, 0, chunks, false)).isEqualTo(new EndUnproven(0, 100));
+        assertThat(decideRecovery(0, 0, chunks, false)).isEqualTo(new EndDamaged(0, 100));
         assertThat(decideRecovery(0, 0, chunks, true)).isEqualTo(new CloseFile(100, List.of(createSeal(0, 0, 100))));
     }
 
@@ -120,17 +120,17 @@ class RecoveryDecisionTest {
         FenceResult rolledBack = createRestarted(0, 100, 100);
         var chunks = List.of(createEvidence(0, true, rolledBack, rolledBack, unreadable.build()));
 
-        assertThat(decideRecovery(0, 0, chunks, false)).isEqualTo(new EndUnproven(0, 120));
+        assertThat(decideRecovery(0, 0, chunks, false)).isEqualTo(new EndDamaged(0, 120));
     }
 
     @Test
     void acceptsTornTailOnlyIfAllThreeReplicasArePresent() {
-        FenceResult torn = createDamaged(100, Tail.POSSIBLY_TORN);
+        FenceResult torn = createDamaged(100, Tail.INVALID);
 
         assertThat(decideRecovery(0, 0, List.of(createEvidence(0, true, torn, torn, torn)), false))
                 .isEqualTo(new CloseFile(100, List.of(createSeal(0, 0, 100))));
         assertThat(decideRecovery(0, 0, List.of(createEvidence(0, true, torn, torn, ABSENT)), false))
-                .isEqualTo(new EndUnproven(0, 100));
+                .isEqualTo(new EndDamaged(0, 100));
     }
 
     @Test

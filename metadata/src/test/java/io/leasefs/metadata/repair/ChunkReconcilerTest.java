@@ -15,6 +15,7 @@ import io.leasefs.metadata.report.ServerDirectory;
 import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.ClusterVersions;
 import io.leasefs.protocol.report.SliceWriter;
 import io.leasefs.protocol.runtime.ConnectionListener;
 import io.leasefs.protocol.runtime.EventLoop;
@@ -40,7 +41,7 @@ class ChunkReconcilerTest {
     private final StateDriver driver = new StateDriver();
     private final LocationStore locations = new LocationStore();
     private final ServerDirectory directory =
-            new ServerDirectory(driver.getState().getChunkServers(), CHUNK_BYTES, Duration.ZERO, locations);
+            new ServerDirectory(driver.getState(), CHUNK_BYTES, Duration.ZERO, locations);
     private final ReplicaIndex replicas = new ReplicaIndex(driver.getState(), directory, locations);
     private final ReportReceiver receiver = new ReportReceiver(loop, loop, driver.getState(), directory, replicas);
 
@@ -96,6 +97,7 @@ class ChunkReconcilerTest {
                         .setAddress(name)
                         .setFailureDomain(failureDomain)));
         ServerHello.Builder hello = ServerHello.newBuilder()
+                .setSupportedVersion(ClusterVersions.CURRENT_VERSION)
                 .setEndpoint(ServerEndpoint.newBuilder().setStorageId(storageId).setAddress(name))
                 .setName(name)
                 .setFailureDomain(failureDomain)

@@ -7,6 +7,7 @@ import io.leasefs.metadata.namespace.StateDriver;
 import io.leasefs.metadata.storage.StorageManager;
 import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.metadata.wire.Edit;
+import io.leasefs.protocol.ClusterVersions;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.ReportMessage;
 import io.leasefs.protocol.wire.ServerEndpoint;
@@ -31,6 +32,7 @@ class ClusterSpaceTest {
                         .setName("server")
                         .setAddress("server:1")));
         ServerHello.Builder hello = ServerHello.newBuilder()
+                .setSupportedVersion(ClusterVersions.CURRENT_VERSION)
                 .setName("server")
                 .setEndpoint(ServerEndpoint.newBuilder().setStorageId(1).setAddress("server:1"))
                 .setUsage(ServerUsage.newBuilder()

@@ -10,6 +10,7 @@ import io.leasefs.metadata.storage.StorageManager;
 import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.ClusterVersions;
 import io.leasefs.protocol.report.SliceWriter;
 import io.leasefs.protocol.runtime.ConnectionListener;
 import io.leasefs.protocol.runtime.EventLoop;
@@ -100,6 +101,7 @@ class EarlyReportTest {
 
     private void sendFullReport(LogPosition.Builder seenPosition) {
         ServerHello.Builder hello = ServerHello.newBuilder()
+                .setSupportedVersion(ClusterVersions.CURRENT_VERSION)
                 .setName("server")
                 .setEndpoint(
                         ServerEndpoint.newBuilder().setStorageId(STORAGE_ID).setAddress("server:1"));

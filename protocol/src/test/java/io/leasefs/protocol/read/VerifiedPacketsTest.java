@@ -3,6 +3,7 @@ package io.leasefs.protocol.read;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.leasefs.protocol.PacketHeader;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ErrorCode;
@@ -54,7 +55,7 @@ class VerifiedPacketsTest {
     private void appendPacket(long offset, int payloadLength) {
         int index = buffer.writerIndex();
         buffer.writeZero(Packets.HEADER_BYTES + payloadLength);
-        Packets.setHeader(buffer, index, FILE_ID, offset, payloadLength, true);
+        Packets.setHeader(buffer, index, new PacketHeader(FILE_ID, 1, offset, payloadLength, true));
     }
 
     private void assertMismatch(long offset) {

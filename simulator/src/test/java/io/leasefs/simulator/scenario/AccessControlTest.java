@@ -16,6 +16,7 @@ import io.leasefs.client.AsyncClient;
 import io.leasefs.client.CreateOptions;
 import io.leasefs.client.read.AsyncReader;
 import io.leasefs.client.simulation.SimulatedClient;
+import io.leasefs.protocol.PacketHeader;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.error.AlreadyExistsException;
 import io.leasefs.protocol.error.LeaseFsException;
@@ -273,8 +274,8 @@ final class AccessControlTest extends ScenarioFixture {
                             }
                         });
         runForSeconds(1);
-        ByteBuf packet = process.getAllocator().buffer().writeZero(Packets.HEADER_BYTES + 10);
-        Packets.setHeader(packet, 0, fileId, 0, 10, true);
+        ByteBuf packet = process.getAllocator().buffer().writeZero(Packets.VERSION_1_HEADER_BYTES + 10);
+        Packets.setHeader(packet, 0, new PacketHeader(fileId, Packets.NO_EPOCH, 0, 10, true));
         stream.appendPackets(packet);
         runForSeconds(1);
         if (isDataReported) {

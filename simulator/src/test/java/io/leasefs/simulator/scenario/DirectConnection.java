@@ -1,6 +1,7 @@
 package io.leasefs.simulator.scenario;
 
 import io.leasefs.client.simulation.SimulatedCluster;
+import io.leasefs.protocol.ClusterVersions;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.Connection;
@@ -23,6 +24,9 @@ public final class DirectConnection implements ConnectionListener<MetadataRespon
     private final Connection<MetadataRequest> connection;
     private long lastCallId;
 
+    /** A test lowers it to act as a client of an earlier release. */
+    int supportedVersion = ClusterVersions.CURRENT_VERSION;
+
     public DirectConnection(SimulatedCluster cluster, SimulatedMetadataServer server) {
         SimulatedProcess process = cluster.getNetwork()
                 .addHost("caller-" + cluster.getNetwork().getHosts().size())
@@ -37,9 +41,15 @@ public final class DirectConnection implements ConnectionListener<MetadataRespon
     CompletableFuture<MetadataResponse> sendRequest(Token token, MetadataRequest.Builder request) {
         var response = new CompletableFuture<MetadataResponse>();
         responsesByCallId.put(++lastCallId, response);
-        connection.send(
-                request.setCallId(lastCallId).setToken(token.revealBytes()).build());
+        connection.send(request.setCallId(lastCallId)
+                .setSupportedVersion(supportedVersion)
+                .setToken(token.revealBytes())
+                .build());
         return response;
+    }
+
+    void close() {
+        connection.close();
     }
 
     @Override

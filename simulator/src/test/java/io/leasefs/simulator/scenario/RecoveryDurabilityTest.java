@@ -26,7 +26,6 @@ import io.leasefs.protocol.wire.ReadRequest;
 import io.leasefs.protocol.wire.ReplicaState;
 import io.leasefs.protocol.wire.ReportMessage;
 import io.leasefs.testkit.Envelope;
-import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.MessageRule;
 import io.leasefs.testkit.SimulatedDisk;
 import io.leasefs.testkit.SimulatedNode;
@@ -623,8 +622,7 @@ class RecoveryDurabilityTest extends ScenarioFixture {
 
     /** The page cache, less one sector, stands for the part of an unsynced write that a power loss keeps. */
     @Test
-    @ExpectedFailure("A recovery waits for an operator if the only remaining replica has a hole in an unsynced write")
-    void recoversOnlyReplicaWhoseUnsyncedWriteWasStoredOutOfOrder() throws IOException {
+    void waitsForOperatorIfOnlyReplicaHasHoleInUnsyncedWrite() throws IOException {
         Recording recording = startRecording(1000);
         List<SimulatedChunkServer> pipeline = recording.getPipeline();
         SimulatedChunkServer head = pipeline.getFirst();
@@ -646,11 +644,12 @@ class RecoveryDurabilityTest extends ScenarioFixture {
 
         CompletableFuture<Long> recovery = startRecovery();
         runForSeconds(15);
-        List<String> alertKinds = listAlertKinds();
-        boolean isRecovered = recovery.isDone();
-        cluster.waitForResult(client.getAsyncClient().deletePathPermanently(PATH, false));
+        assertThat(recovery).isNotDone();
+        assertThat(listAlertKinds()).contains("recovery_data_missing");
+        runAdminCommand(AdminRequest.newBuilder().setAcceptDataLossPath(PATH));
 
-        assertThat(isRecovered).as("recovery ended; alerts: %s", alertKinds).isTrue();
+        assertThat(cluster.waitForResult(recovery)).isEqualTo(1000);
+        assertThat(client.getStatus(PATH).isEndUnproven()).isTrue();
     }
 
     @Test
@@ -670,19 +669,14 @@ class RecoveryDurabilityTest extends ScenarioFixture {
     }
 
     @Test
-    @ExpectedFailure(
-            "A rollback of all three replicas of an open chunk raises no alert if all metadata servers restart too")
-    void reportsRollbackOfAllMembersAfterRestartOfAllMetadataServers() throws IOException {
+    void marksFileAfterRollbackOfAllMembersAndRestartOfAllMetadataServers() throws IOException {
         crashAndRollBackAllMembers();
         cluster.getServers().forEach(SimulatedNode::crashProcess);
         cluster.getServers().forEach(SimulatedNode::startProcess);
 
-        var _ = startRecovery();
-        runForSeconds(15);
-        List<String> alertKinds = listAlertKinds();
+        assertThat(client.recoverLease(PATH)).isEqualTo(1000);
+        assertThat(client.getStatus(PATH).isEndUnproven()).isTrue();
         cluster.waitForResult(client.getAsyncClient().deletePathPermanently(PATH, false));
-
-        assertThat(alertKinds).contains("recovery_data_missing");
     }
 
     @Test

@@ -4,8 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
 import io.leasefs.metadata.config.MetadataSettings;
+import io.leasefs.protocol.Packets;
+import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.Alert;
-import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.SimulatedDisk;
 import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.servers.ClusterOptions;
@@ -16,6 +17,9 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A power loss of all three members keeps the last packet of a write, and loses a sector of an earlier one on each. */
 class ReorderedWriteTest extends ScenarioFixture {
@@ -28,64 +32,65 @@ class ReorderedWriteTest extends ScenarioFixture {
     private List<SimulatedChunkServer> pipeline;
     private boolean isPowerRestored;
 
-    @Test
-    void closesBeforeUnacknowledgedFlushWithHoleOnAllMembers() throws IOException {
-        crashDuringFlushes(1);
+    @ParameterizedTest
+    @CsvSource({"1, 5000", "2, 0"})
+    void closesBeforeUnacknowledgedFlushesWithHoleOnAllMembers(int flushCount, int holeDistance) throws IOException {
+        crashDuringFlushes(flushCount);
         for (int index = 0; index < pipeline.size(); index++) {
-            zeroSector(pipeline.get(index), HOLE_OFFSET + index * 5000);
+            zeroSector(pipeline.get(index), HOLE_OFFSET + index * holeDistance);
         }
-        pipeline.forEach(SimulatedNode::startProcess);
 
-        var _ = startRecovery();
-        runForSeconds(15);
-
-        assertThat(cluster.isFileClosed(PATH)).isTrue();
-        assertThat(client.readFile(PATH)).isEqualTo(Arrays.copyOf(recording.getWrittenBytes(), ACKNOWLEDGED_BYTES));
+        assertFileClosesWithUnprovenEnd();
     }
 
+    /** No checksum tells damage from an unwritten sector, so the content of a hole does not matter. */
     @Test
-    void waitsForOperatorIfOneHoleIsNoUnwrittenSector() throws IOException {
+    void closesBeforeUnacknowledgedFlushIfOneHoleIsNoUnwrittenSector() throws IOException {
         crashDuringFlushes(1);
         pipeline.subList(0, 2).forEach(member -> zeroSector(member, HOLE_OFFSET));
         flipBit(pipeline.getLast(), getPattern(HOLE_OFFSET), 0);
 
-        assertRecoveryWaitsForOperator();
+        assertFileClosesWithUnprovenEnd();
     }
 
-    @Test
-    void waitsForOperatorIfOneMemberIsWiped() throws IOException {
+    /** The lost replica may have been the only intact one of an acknowledged flush. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void waitsForOperatorIfMembersAreWiped(int wipedCount) throws IOException {
         crashDuringFlushes(1);
-        pipeline.subList(0, 2).forEach(member -> zeroSector(member, HOLE_OFFSET));
-        pipeline.getLast().replaceDisks(pipeline.getLast().getDisks());
+        pipeline.forEach(member -> zeroSector(member, HOLE_OFFSET));
+        pipeline.subList(0, wipedCount).forEach(member -> member.replaceDisks(member.getDisks()));
 
         assertRecoveryWaitsForOperator();
+        runAdminCommand(AdminRequest.newBuilder().setAcceptDataLossPath(PATH));
+
+        assertFileClosesWithUnprovenEnd();
     }
 
+    /** The first flush is a full packet, whose damaged header hides that it is a flush point. The leader never learns of it. */
     @Test
-    void waitsForOperatorIfTwoFlushesFollowTheHole() throws IOException {
-        crashDuringFlushes(2);
-        pipeline.forEach(member -> zeroSector(member, HOLE_OFFSET));
+    void waitsForOperatorIfLaterHeaderStatesThatHoleWasAcknowledged() throws IOException {
+        startClusterWithLargeChunks();
+        recording.flushBytes(Packets.MAX_PAYLOAD_BYTES);
+        recording.flushBytes(ACKNOWLEDGED_BYTES);
+        recording.getClient().crashProcess();
+        cluster.getServers().forEach(SimulatedNode::cutPower);
+        pipeline.forEach(member -> flipBit(member, getPattern(ACKNOWLEDGED_BYTES), -Packets.HEADER_BYTES / 2));
+        cluster.getServers().forEach(SimulatedNode::startProcess);
 
         assertRecoveryWaitsForOperator();
+        cluster.waitForResult(client.getAsyncClient().deletePathPermanently(PATH, false));
     }
 
-    @Test
-    @ExpectedFailure("a recovery waits for an operator if all members lack the same packet and two flushes follow it")
-    void closesBeforeTwoUnacknowledgedFlushesWithHoleOnAllMembers() throws IOException {
-        crashDuringFlushes(2);
-        pipeline.forEach(member -> zeroSector(member, HOLE_OFFSET));
+    private void assertFileClosesWithUnprovenEnd() throws IOException {
         pipeline.forEach(SimulatedNode::startProcess);
 
-        var _ = startRecovery();
-        runForSeconds(15);
-        boolean isClosed = cluster.isFileClosed(PATH);
-        cluster.waitForResult(client.getAsyncClient().deletePathPermanently(PATH, false));
-
-        assertThat(isClosed).as("file is closed").isTrue();
+        assertThat(client.recoverLease(PATH)).isEqualTo(ACKNOWLEDGED_BYTES);
+        assertThat(client.readFile(PATH)).isEqualTo(Arrays.copyOf(recording.getWrittenBytes(), ACKNOWLEDGED_BYTES));
+        assertThat(client.getStatus(PATH).isEndUnproven()).isTrue();
     }
 
-    /** Crashes the writer before it hedges, and each member at the sync of the last packet. The first flush has two packets. */
-    private void crashDuringFlushes(int flushCount) throws IOException {
+    private void startClusterWithLargeChunks() throws IOException {
         startCluster(ClusterOptions.DEFAULT.withSettings(
                 new MetadataSettings(
                         1 << 20,
@@ -95,6 +100,11 @@ class ReorderedWriteTest extends ScenarioFixture {
                 ClusterOptions.DEFAULT.chunkServerSettings()));
         recording = startRecording(ACKNOWLEDGED_BYTES);
         pipeline = recording.getPipeline();
+    }
+
+    /** Crashes the writer before it hedges, and each member at the sync of the last packet. The first flush has two packets. */
+    private void crashDuringFlushes(int flushCount) throws IOException {
+        startClusterWithLargeChunks();
         for (int index = 0; index < flushCount; index++) {
             var _ = recording.startFlush(index == 0 ? 100_000 : 1000);
         }
@@ -121,7 +131,6 @@ class ReorderedWriteTest extends ScenarioFixture {
         runForSeconds(15);
 
         assertThat(getLeaderStatus().getAlertsList()).extracting(Alert::getKind).contains("recovery_data_missing");
-        cluster.waitForResult(client.getAsyncClient().deletePathPermanently(PATH, false));
     }
 
     private byte[] getPattern(int offset) {

@@ -84,7 +84,11 @@ public abstract class ScenarioFixture {
 
     /** Replaces the default cluster. */
     void startCluster(ClusterOptions options) {
-        cluster = SimulatedCluster.startCluster(seed, options.withStoreType(storeType));
+        useCluster(SimulatedCluster.startCluster(seed, options.withStoreType(storeType)));
+    }
+
+    void useCluster(SimulatedCluster startedCluster) {
+        cluster = startedCluster;
         network = cluster.getNetwork();
         checker = new GuaranteeChecker(cluster);
         client = cluster.createClient();

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -56,6 +57,22 @@ class ZeroedLastWriteTest extends ScenarioFixture {
 
         assertThat(client.recoverLease(PATH)).isEqualTo(FLUSH_COUNT * FLUSH_BYTES);
         assertThat(client.readFile(PATH)).isEqualTo(recording.getWrittenBytes());
+    }
+
+    @Test
+    void marksFileIfLastWriteIsZeroedOnAllMembersAndLeaderHasForgottenIt() throws IOException {
+        Recording recording = startRecording(FLUSH_BYTES);
+        recording.flushBytes(FLUSH_BYTES);
+        recording.getClient().crashProcess();
+        cluster.getServers().forEach(SimulatedNode::crashProcess);
+        for (SimulatedChunkServer member : recording.getPipeline()) {
+            zeroFirstBlock(member, getPattern(recording, 1));
+        }
+        cluster.getServers().forEach(SimulatedNode::startProcess);
+
+        assertThat(client.recoverLease(PATH)).isEqualTo(FLUSH_BYTES);
+        assertThat(client.getStatus(PATH).isEndUnproven()).isTrue();
+        cluster.waitForResult(client.getAsyncClient().deletePathPermanently(PATH, false));
     }
 
     private static byte[] getPattern(Recording recording, int flushIndex) {

@@ -1,6 +1,7 @@
 package io.leasefs.testkit.servers;
 
 import com.google.protobuf.ByteString;
+import io.leasefs.metadata.namespace.LogFormat;
 import io.leasefs.protocol.wire.Membership;
 import io.leasefs.testkit.InvariantViolation;
 import io.leasefs.testkit.Scheduler;
@@ -47,6 +48,7 @@ public final class SimulatedLogGroup {
     private long maxCommitDelayNanos = 3_000_000;
     private double proposalLossProbability;
     private int imageInterval = 50;
+    private int commonFormatVersion = LogFormat.CURRENT_VERSION;
     private Membership announcedMembership = Membership.getDefaultInstance();
 
     public SimulatedLogGroup(SimulatedNetwork network, List<SimulatedHost> hosts) {
@@ -83,6 +85,15 @@ public final class SimulatedLogGroup {
     }
 
     /** Lets members write an image at each multiple of {@code entryCount}, and purge the entries before it. */
+    public int getCommonFormatVersion() {
+        return commonFormatVersion;
+    }
+
+    /** Makes the leaders assume that a member reads log entries only up to {@code version}, as during a rolling upgrade. */
+    public void setCommonFormatVersion(int version) {
+        commonFormatVersion = version;
+    }
+
     public void setImageInterval(int entryCount) {
         imageInterval = entryCount;
     }

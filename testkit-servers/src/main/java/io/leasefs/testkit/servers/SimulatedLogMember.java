@@ -235,6 +235,11 @@ public final class SimulatedLogMember {
         }
 
         @Override
+        public int getCommonFormatVersion() {
+            return group.getCommonFormatVersion();
+        }
+
+        @Override
         public void appendEntry(long term, ByteString data, Consumer<Failure> onFailure) {
             if (term != leaderTerm || !process.isAlive()) {
                 reportFailure(onFailure, ErrorCode.NOT_LEADER);

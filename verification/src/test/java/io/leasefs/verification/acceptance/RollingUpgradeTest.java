@@ -1,9 +1,9 @@
 package io.leasefs.verification.acceptance;
 
 import static io.leasefs.testkit.Conditions.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.ObjectArrays;
@@ -13,11 +13,8 @@ import io.leasefs.cli.cluster.Launcher;
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.cluster.LocalNode;
 import io.leasefs.client.CreateOptions;
-import io.leasefs.client.FeedClient;
 import io.leasefs.client.LeaseFsOutputStream;
-import io.leasefs.protocol.error.LeaseFsException;
-import io.leasefs.protocol.wire.ErrorCode;
-import io.leasefs.protocol.wire.Precondition;
+import io.leasefs.protocol.wire.Alert;
 import io.leasefs.testkit.SeededContent;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -53,7 +50,6 @@ class RollingUpgradeTest {
             List<List<LocalNode>> domains = Lists.partition(nodes.getChunkServers(), SERVERS_PER_DOMAIN);
             startPreviousRelease(domains);
             cluster.writeFile("/closed", CLOSED_CONTENT, 5 << 20);
-            assertConditionalDeleteFails();
             Process recorder = startRecorder();
             try (LeaseFsOutputStream stream = cluster.client().createFile("/stream", CreateOptions.DEFAULT);
                     Feed streamFeed = startFeed(STREAM_CONTENT, stream);
@@ -75,10 +71,13 @@ class RollingUpgradeTest {
 
                 assertThat(nodes.getLeaderStatus().getStorage().getStartedRecoveryCount())
                         .isZero();
-                long streamLength = streamFeed.stopWriting();
+                downgradeAndUpgradeChunkServer();
+                assertFinalizationIsRefused("a session of an earlier release");
                 long recorderLength = recorderFeed.stopWriting();
                 recorder.getOutputStream().close();
                 assertThat(recorder.waitFor()).isZero();
+                finalizeUpgrade();
+                long streamLength = streamFeed.stopWriting();
                 assertThat(cluster.verifyFile("/stream", STREAM_CONTENT)).isEqualTo(streamLength);
                 assertThat(cluster.verifyFile("/recorder", RECORDER_CONTENT)).isEqualTo(recorderLength);
             } finally {
@@ -88,17 +87,60 @@ class RollingUpgradeTest {
         }
     }
 
-    /** The previous release has no preconditions, and must not delete the file unconditionally. */
-    private void assertConditionalDeleteFails() {
-        var precondition = Precondition.newBuilder().setInodeId(Long.MAX_VALUE).build();
-        assertThatThrownBy(() -> cluster.client().getUploadClient().deletePath("/closed", precondition))
-                .isInstanceOfSatisfying(
-                        LeaseFsException.class,
-                        error -> assertThat(error.getCode())
-                                .isEqualTo(
-                                        PREVIOUS_HOME.isEmpty()
-                                                ? ErrorCode.PRECONDITION_FAILED
-                                                : ErrorCode.UNAVAILABLE));
+    /** The first chunk server runs the previous release again, on the directory that this one has used. */
+    private void downgradeAndUpgradeChunkServer() throws Exception {
+        List<LocalNode> servers = nodes.getChunkServers().subList(0, 1);
+        LocalCluster.stopNodes(servers);
+        selectPreviousRelease(servers.getFirst());
+        nodes.startNodes(servers);
+        runAdmin("wait-until-safe");
+        assertFinalizationIsRefused(
+                "run an earlier release: " + servers.getFirst().getName());
+        upgradeNodes(servers);
+        runAdmin("wait-until-safe");
+    }
+
+    private void assertFinalizationIsRefused(String reason) throws Exception {
+        if (!PREVIOUS_HOME.isEmpty()) {
+            cluster.commands().runCommand("admin", "finalize-upgrade").assertFailure(reason);
+        }
+    }
+
+    /** The stream keeps its packet version, and the appended bytes have the new one. */
+    private void finalizeUpgrade() throws Exception {
+        assertThat(listAlertKinds().contains("upgrade_not_finalized")).isEqualTo(!PREVIOUS_HOME.isEmpty());
+        waitUntil(
+                "every session has renewed or ended",
+                () -> cluster.commands().runCommand("admin", "finalize-upgrade").exitCode() == 0);
+        assertThat(listAlertKinds()).doesNotContain("upgrade_not_finalized");
+
+        try (LeaseFsOutputStream stream = cluster.client().appendFile("/closed")) {
+            stream.write(CLOSED_CONTENT.generateBytes(5 << 20, BLOCK_BYTES));
+        }
+        assertThat(cluster.verifyFile("/closed", CLOSED_CONTENT)).isEqualTo((5 << 20) + BLOCK_BYTES);
+        if (!PREVIOUS_HOME.isEmpty()) {
+            for (String command : List.of("cat", "record")) {
+                Process client = createPreviousClient(command, "/closed")
+                        .redirectErrorStream(true)
+                        .start();
+                client.getOutputStream().close();
+                assertThat(new String(client.getInputStream().readAllBytes(), UTF_8))
+                        .contains("this client is too old");
+                assertThat(client.waitFor()).isOne();
+            }
+        }
+    }
+
+    private List<String> listAlertKinds() throws IOException {
+        return nodes.getLeaderStatus().getAlertsList().stream()
+                .map(Alert::getKind)
+                .toList();
+    }
+
+    private static void selectPreviousRelease(LocalNode node) throws IOException {
+        if (!PREVIOUS_HOME.isEmpty()) {
+            Files.writeString(node.getJvmOptionsFile(), "-cp \"%s\"".formatted(listPreviousJars()));
+        }
     }
 
     private void startPreviousRelease(List<List<LocalNode>> domains) throws IOException {
@@ -109,10 +151,8 @@ class RollingUpgradeTest {
                         file, Files.readString(file).replaceFirst("(?<=failure\\.domain=).*", "rack-" + index));
             }
         }
-        if (!PREVIOUS_HOME.isEmpty()) {
-            for (LocalNode node : nodes.getNodes()) {
-                Files.writeString(node.getJvmOptionsFile(), "-cp \"%s\"".formatted(listPreviousJars()));
-            }
+        for (LocalNode node : nodes.getNodes()) {
+            selectPreviousRelease(node);
         }
         nodes.startNodes(nodes.getMetadataServers());
         nodes.startNodes(nodes.getChunkServers());
@@ -125,13 +165,18 @@ class RollingUpgradeTest {
                 .collect(joining(":"));
     }
 
-    private Process startRecorder() throws IOException {
+    private ProcessBuilder createPreviousClient(String command, String path) throws IOException {
         ProcessBuilder builder = Launcher.createProcessBuilder(
-                "--config", nodes.getClientConfigFile().toString(), "record", "/recorder");
+                "--config", nodes.getClientConfigFile().toString(), command, path);
         if (!PREVIOUS_HOME.isEmpty()) {
             builder.environment().put("LEASEFS_CLASSPATH", listPreviousJars());
         }
-        return builder.redirectOutput(ProcessBuilder.Redirect.DISCARD)
+        return builder;
+    }
+
+    private Process startRecorder() throws IOException {
+        return createPreviousClient("record", "/recorder")
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                 .redirectError(ProcessBuilder.Redirect.INHERIT)
                 .start();
     }
@@ -154,14 +199,7 @@ class RollingUpgradeTest {
         cluster.writeFile("/after-" + server.getName(), CLOSED_CONTENT, BLOCK_BYTES);
         if (!PREVIOUS_HOME.isEmpty()
                 && !server.equals(nodes.getMetadataServers().getLast())) {
-            cluster.commands()
-                    .runCommand("admin", "maintenance", "start", "rack-0", "--timeout", "1s")
-                    .assertFailure("needs log format version");
-            assertThatThrownBy(new FeedClient(cluster.client().getAsyncClient()).joinFeed("/feed", 1)::join)
-                    .cause()
-                    .isInstanceOfSatisfying(
-                            LeaseFsException.class,
-                            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.INVALID_ARGUMENT));
+            assertFinalizationIsRefused("A metadata server runs an earlier release");
         }
     }
 

@@ -1,5 +1,6 @@
 package io.leasefs.verification.fuzz;
 
+import io.leasefs.protocol.ClusterVersions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -89,8 +90,7 @@ final class BadInputTest {
 
         for (int callId = 0; callId < 1000; callId++) {
             connection.send(MetadataRequest.newBuilder()
-                    .setCallId(callId)
-                    .setToken(SimulatedCredentials.ROOT_TOKEN.revealBytes())
+                    .setCallId(callId).setSupportedVersion(ClusterVersions.CURRENT_VERSION).setToken(SimulatedCredentials.ROOT_TOKEN.revealBytes())
                     .setList(ListDirectory.newBuilder().setPath("/"))
                     .build());
         }

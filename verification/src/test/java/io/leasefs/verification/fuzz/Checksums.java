@@ -1,6 +1,8 @@
 package io.leasefs.verification.fuzz;
 
 import io.leasefs.protocol.Packets;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,15 +23,25 @@ public final class Checksums {
         ByteBuffer.wrap(bytes).putInt(position, (int) checksum.getValue());
     }
 
-    /** Mutates the header of one of the packets that lie in {@code [0, end)}, and gives it a valid checksum. */
+    /** Mutates the header of one of the packets that lie in {@code [0, end)}, and gives it valid checksums. */
     public static void mutatePacket(byte[] bytes, int end, FuzzInput input) {
         List<Integer> positions = new ArrayList<>();
-        for (int position = 0; position + Packets.HEADER_BYTES <= end; position = getPacketEnd(bytes, position)) {
+        for (int position = 0;
+                position + Packets.VERSION_1_HEADER_BYTES <= end;
+                position = getPacketEnd(bytes, position)) {
             positions.add(position);
         }
         if (!positions.isEmpty()) {
             int position = input.readElement(positions);
-            input.mutateBytes(bytes, position + Integer.BYTES, position + Packets.HEADER_BYTES);
+            ByteBuf packets = Unpooled.wrappedBuffer(bytes);
+            input.mutateBytes(
+                    bytes, position + Integer.BYTES, Math.min(end, Packets.getPayloadIndex(packets, position)));
+            int headerChecksumPosition = position + Packets.HEADER_BYTES - Integer.BYTES;
+            if (Packets.getHeaderLength(packets, position) == Packets.HEADER_BYTES
+                    && position + Packets.HEADER_BYTES <= end
+                    && !input.readChance(8)) {
+                setChecksum(bytes, headerChecksumPosition, position + Integer.BYTES, headerChecksumPosition);
+            }
             setChecksum(
                     bytes, position, position + Integer.BYTES, Math.min(bytes.length, getPacketEnd(bytes, position)));
         }
@@ -48,6 +60,6 @@ public final class Checksums {
     }
 
     private static int getPacketEnd(byte[] bytes, int position) {
-        return position + Packets.HEADER_BYTES + (ByteBuffer.wrap(bytes).getInt(position + Integer.BYTES) & 0xFFFFFF);
+        return position + Packets.getPacketLength(Unpooled.wrappedBuffer(bytes), position);
     }
 }

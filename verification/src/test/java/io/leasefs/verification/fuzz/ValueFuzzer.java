@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.cli.node.NodeConfigFiles;
 import io.leasefs.client.ClientConfig;
+import io.leasefs.protocol.CaptureTime;
 import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.PacketHeader;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.config.ConfigException;
 import io.leasefs.protocol.config.PropertiesFile;
@@ -61,10 +63,16 @@ final class ValueFuzzer {
     private ValueFuzzer() {}
 
     static void runPackets(FuzzInput input) {
-        var bytes = new byte[4 * (Packets.HEADER_BYTES + 10)];
+        long epoch = input.readChance(4) ? Packets.NO_EPOCH : 3;
+        int packetLength = Packets.getHeaderLength(epoch) + 10;
+        var bytes = new byte[4 * packetLength];
         ByteBuf packets = Unpooled.wrappedBuffer(bytes);
         for (int index = 0; index < 4; index++) {
-            Packets.setHeader(packets, index * (Packets.HEADER_BYTES + 10), FILE_ID, 10L * index, 10, index == 1);
+            CaptureTime time = index == 2 ? new CaptureTime(1, true, false) : null;
+            Packets.setHeader(
+                    packets,
+                    index * packetLength,
+                    new PacketHeader(FILE_ID, epoch, 10L * index, 10, index == 1, 5L * index, time));
         }
         for (int count = input.readIndex(4); count > 0; count--) {
             Checksums.mutatePacket(bytes, bytes.length, input);
@@ -75,9 +83,32 @@ final class ValueFuzzer {
             VerifiedPackets verified = VerifiedPackets.verifyPackets(packets, FILE_ID, offset);
             assertThat(offset).isBetween(verified.startOffset(), verified.endOffset() - 1);
             assertThat(verified.endOffset() - verified.startOffset()).isLessThan(packets.writerIndex());
+            for (int index = 0; index < packets.writerIndex(); index += Packets.getPacketLength(packets, index)) {
+                assertThat(encodeAgain(packets, index))
+                        .isEqualTo(packets.slice(index, Packets.getPacketLength(packets, index)));
+            }
         } catch (LeaseFsException error) {
             assertThat(error.getMessage()).isNotEmpty();
         }
+    }
+
+    /** Encodes the decoded values of a verified packet, so that a header which has two meanings or loses a value differs. */
+    private static ByteBuf encodeAgain(ByteBuf packets, int index) {
+        ByteBuf packet = packets.copy(index, Packets.getPacketLength(packets, index));
+        long flushPoint = Packets.getAcknowledgedFlushPoint(packets, index);
+        assertThat(flushPoint).isBetween(0L, Packets.getStartOffset(packets, index));
+        Packets.setHeader(
+                packet,
+                0,
+                new PacketHeader(
+                        FILE_ID,
+                        Packets.getEpoch(packets, index),
+                        Packets.getStartOffset(packets, index),
+                        Packets.getPayloadLength(packets, index),
+                        Packets.isFlushPoint(packets, index),
+                        flushPoint,
+                        Packets.findCaptureTime(packets, index)));
+        return packet;
     }
 
     static void runPath(FuzzInput input) throws LeaseFsException {

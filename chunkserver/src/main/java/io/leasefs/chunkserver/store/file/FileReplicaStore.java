@@ -13,7 +13,6 @@ import io.leasefs.chunkserver.store.file.ReplicaFileName.Kind;
 import io.leasefs.chunkserver.store.packet.FailedBlocks;
 import io.leasefs.chunkserver.store.packet.PacketIndex;
 import io.leasefs.chunkserver.store.packet.PacketReader;
-import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.disk.AttachedDisk;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
@@ -110,9 +109,10 @@ public final class FileReplicaStore implements ReplicaStore {
         maintenanceLoop.stopTimers();
     }
 
-    PacketReader openReader(String path, ChunkId chunkId) throws IOException {
+    PacketReader openReader(String path, StoredReplica replica) throws IOException {
         try {
-            return new PacketReader(allocator, disk.openFile(path), chunkId, failedBlocks);
+            return new PacketReader(
+                    allocator, disk.openFile(path), replica.getChunkId(), replica.getPacketEpoch(), failedBlocks);
         } catch (IOException e) {
             throw DamagedReplicaException.classifyReadError("cannot open replica file " + path + ": " + e, e);
         }

@@ -3,6 +3,7 @@ package io.leasefs.chunkserver.store.file;
 import com.google.common.base.Splitter;
 import io.leasefs.chunkserver.store.ReplicaHeader;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.wire.Progress;
 import java.util.List;
 import java.util.Locale;
@@ -21,6 +22,7 @@ record ReplicaFileName(
         ReplicaHeader header,
         @Nullable Progress extent) {
     static final String DIRECTORY = "replicas";
+    private static final String EPOCH_SEPARATOR = "@";
 
     ReplicaFileName(Kind kind, long serialNumber, ReplicaHeader header) {
         this(kind, serialNumber, header, null);
@@ -44,9 +46,13 @@ record ReplicaFileName(
                 ? "_" + Long.toUnsignedString(header.attempt()) + "_" + Long.toHexString(header.pipelineId())
                 : "";
         String extentFields = extent == null ? "" : "_" + extent.getStartOffset() + "_" + extent.getEndOffset();
+        String epochField = header.packetEpoch() == Packets.NO_EPOCH
+                ? ""
+                : EPOCH_SEPARATOR + Long.toUnsignedString(header.packetEpoch());
         return DIRECTORY + "/" + Long.toUnsignedString(header.chunkId().fileId()) + "_"
                 + Integer.toUnsignedString(header.chunkId().chunkIndex()) + "_"
-                + Long.toUnsignedString(header.version()) + "_" + serialNumber + pipelineFields + extentFields + "."
+                + Long.toUnsignedString(header.version()) + "_" + serialNumber + pipelineFields + extentFields
+                + epochField + "."
                 + kind.name().toLowerCase(Locale.ROOT);
     }
 
@@ -58,13 +64,15 @@ record ReplicaFileName(
         }
         try {
             Kind kind = Kind.valueOf(name.substring(dotIndex + 1).toUpperCase(Locale.ROOT));
-            List<String> fields = Splitter.on('_').splitToList(name.substring(0, dotIndex));
+            List<String> parts = Splitter.on(EPOCH_SEPARATOR).splitToList(name.substring(0, dotIndex));
+            List<String> fields = Splitter.on('_').splitToList(parts.getFirst());
             if (fields.size() != 6 && (kind.hasPipeline() || fields.size() != 4)) {
                 return null;
             }
             var header = new ReplicaHeader(
                     new ChunkId(Long.parseUnsignedLong(fields.get(0)), Integer.parseUnsignedInt(fields.get(1))),
                     Long.parseUnsignedLong(fields.get(2)),
+                    parts.size() == 1 ? Packets.NO_EPOCH : Long.parseUnsignedLong(parts.get(1)),
                     kind.hasPipeline() ? Long.parseUnsignedLong(fields.get(4)) : 0,
                     kind.hasPipeline() ? Long.parseUnsignedLong(fields.get(5), 16) : 0,
                     kind == Kind.FENCED);

@@ -26,6 +26,7 @@ final class SealedReplicaFile implements SealedReplica {
     private final long fileId;
     private final int chunkIndex;
     private final long version;
+    private final long packetEpoch;
     private final long serialNumber;
 
     /** Null unless the file has no footer. */
@@ -41,6 +42,7 @@ final class SealedReplicaFile implements SealedReplica {
         this.fileId = fileName.header().chunkId().fileId();
         this.chunkIndex = fileName.header().chunkId().chunkIndex();
         this.version = fileName.header().version();
+        this.packetEpoch = fileName.header().packetEpoch();
         this.serialNumber = fileName.serialNumber();
         this.extent = fileName.extent();
         this.hasCorruptName = fileName.kind() == Kind.CORRUPT;
@@ -60,6 +62,11 @@ final class SealedReplicaFile implements SealedReplica {
     @Override
     public long getVersion() {
         return version;
+    }
+
+    @Override
+    public long getPacketEpoch() {
+        return packetEpoch;
     }
 
     @Override
@@ -150,7 +157,7 @@ final class SealedReplicaFile implements SealedReplica {
     }
 
     private synchronized PacketReader openReader() throws IOException {
-        return store.openReader(getPath(), getChunkId());
+        return store.openReader(getPath(), this);
     }
 
     private synchronized void renameToCorrupt() throws IOException {
@@ -165,7 +172,8 @@ final class SealedReplicaFile implements SealedReplica {
     }
 
     private String formatPath(Kind kind) {
-        return new ReplicaFileName(kind, serialNumber, new ReplicaHeader(getChunkId(), version, 0, 0, false), extent)
+        return new ReplicaFileName(
+                        kind, serialNumber, new ReplicaHeader(getChunkId(), version, packetEpoch, 0, 0, false), extent)
                 .getPath();
     }
 }

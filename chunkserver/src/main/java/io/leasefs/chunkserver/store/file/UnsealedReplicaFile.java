@@ -148,7 +148,7 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
     }
 
     private synchronized PacketReader openReader() throws IOException {
-        return store.openReader(path, getChunkId());
+        return store.openReader(path, this);
     }
 
     private synchronized void renameFile(ReplicaFileName newName) throws IOException {

@@ -90,6 +90,7 @@ final class DedicatedFileWriter {
         EncodedIndex index = EncodedIndex.encodeIndex(
                 new ChunkId(entry.seal().getFileId(), entry.seal().getChunkIndex()),
                 entry.seal().getVersion(),
+                entry.seal().getPacketEpoch(),
                 ExtentMap.EMPTY.appendExtent(startAddress, (int) packetBytes),
                 packetIndex);
         long endPosition = packetBytes + index.bytes().remaining();

@@ -18,8 +18,9 @@ import java.util.concurrent.CompletableFuture;
 record IndexCommitter(LogWriter writer, SegmentTable segments) {
 
     /** The stored form of an index, which has no address yet. */
-    record EncodedIndex(ChunkId chunkId, long version, ExtentMap extents, ByteBuffer bytes) {
-        static EncodedIndex encodeIndex(ChunkId chunkId, long version, ExtentMap extents, PacketIndex packets) {
+    record EncodedIndex(ChunkId chunkId, long version, long packetEpoch, ExtentMap extents, ByteBuffer bytes) {
+        static EncodedIndex encodeIndex(
+                ChunkId chunkId, long version, long packetEpoch, ExtentMap extents, PacketIndex packets) {
             ExtentList extentList = extents.mergeAdjacentExtents().encodeExtents(packets.packetBytes());
             ByteString footer = ByteString.copyFrom(IndexFooter.encodeFooter(chunkId, version, packets));
             SealedIndex index = SealedIndex.newBuilder()
@@ -28,7 +29,11 @@ record IndexCommitter(LogWriter writer, SegmentTable segments) {
                     .setFooter(footer)
                     .build();
             return new EncodedIndex(
-                    chunkId, version, ExtentMap.decodeExtents(extentList), ByteBuffer.wrap(index.toByteArray()));
+                    chunkId,
+                    version,
+                    packetEpoch,
+                    ExtentMap.decodeExtents(extentList),
+                    ByteBuffer.wrap(index.toByteArray()));
         }
 
         SealRecord createSeal(long indexAddress) {
@@ -38,6 +43,7 @@ record IndexCommitter(LogWriter writer, SegmentTable segments) {
                     .setFileId(chunkId.fileId())
                     .setChunkIndex(chunkId.chunkIndex())
                     .setVersion(version)
+                    .setPacketEpoch(packetEpoch)
                     .setFragmentCount(extents.findFragments().cardinality())
                     .setIndexAddress(indexAddress)
                     .setIndexLength(bytes.remaining())
@@ -49,8 +55,13 @@ record IndexCommitter(LogWriter writer, SegmentTable segments) {
 
     /** References {@code extents} until completion, so that no segment that the record will name is reclaimed. */
     CompletableFuture<Long> commitIndex(
-            long serialNumber, ChunkId chunkId, long version, ExtentMap extents, PacketIndex packets) {
-        EncodedIndex index = EncodedIndex.encodeIndex(chunkId, version, extents, packets);
+            long serialNumber,
+            ChunkId chunkId,
+            long version,
+            long packetEpoch,
+            ExtentMap extents,
+            PacketIndex packets) {
+        EncodedIndex index = EncodedIndex.encodeIndex(chunkId, version, packetEpoch, extents, packets);
         return holdFootprint(
                 extents.computeFootprint(),
                 writer.writeBlob(List.of(index.bytes()), false)

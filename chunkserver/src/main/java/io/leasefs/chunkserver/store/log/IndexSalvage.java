@@ -94,7 +94,11 @@ record IndexSalvage(Disk disk, ByteBufAllocator allocator, FailedBlocks failedBl
         }
         var chunkId = new ChunkId(seal.getFileId(), seal.getChunkIndex());
         try (var reader = new PacketReader(
-                allocator, new ExtentReader(disk, entry.serialNumber(), extents), chunkId, failedBlocks)) {
+                allocator,
+                new ExtentReader(disk, entry.serialNumber(), extents),
+                chunkId,
+                seal.getPacketEpoch(),
+                failedBlocks)) {
             PacketScan scan = reader.scanDurableBytes(extents.getSizeBytes());
             if (scan.index().entryCount() == 0 || (!isVerified && scan.damage() != null)) {
                 throw new IOException("the index and the packets are damaged");

@@ -99,14 +99,14 @@ final class LogReader {
     }
 
     List<Progress> listIntactExtents(Sealed entry, ChunkId chunkId) throws IOException {
-        try (PacketReader packets = openPackets(entry, chunkId)) {
+        try (PacketReader packets = openPackets(entry, chunkId, entry.seal().getPacketEpoch())) {
             return packets.scanDurableBytes(getIndex(entry).packets().packetBytes())
                     .listIntactExtents();
         }
     }
 
     private ByteBuf readIndexedPackets(Sealed entry, ChunkId chunkId, long offset, int length) throws IOException {
-        try (PacketReader packets = openPackets(entry, chunkId)) {
+        try (PacketReader packets = openPackets(entry, chunkId, entry.seal().getPacketEpoch())) {
             return packets.readPackets(getIndex(entry).packets(), offset, length);
         }
     }
@@ -151,9 +151,13 @@ final class LogReader {
         return parts;
     }
 
-    PacketReader openPackets(CatalogEntry entry, ChunkId chunkId) throws IOException {
+    PacketReader openPackets(CatalogEntry entry, ChunkId chunkId, long packetEpoch) throws IOException {
         return new PacketReader(
-                allocator, new ExtentReader(disk, entry.serialNumber(), getExtents(entry)), chunkId, failedBlocks);
+                allocator,
+                new ExtentReader(disk, entry.serialNumber(), getExtents(entry)),
+                chunkId,
+                packetEpoch,
+                failedBlocks);
     }
 
     ExtentMap getExtents(CatalogEntry entry) throws IOException {

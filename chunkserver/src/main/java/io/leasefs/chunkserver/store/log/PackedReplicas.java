@@ -5,6 +5,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import io.leasefs.chunkserver.wire.Checkpoint;
 import io.leasefs.chunkserver.wire.LogRecord;
+import io.leasefs.protocol.Packets;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ final class PackedReplicas {
                 output.writeUInt32NoTag(replica.getChunkId().chunkIndex());
                 output.writeUInt64NoTag(replica.getVersion());
                 output.writeByteArrayNoTag(replica.getLocation());
+                frame.addPacketEpochs(replica.getPacketEpoch());
                 if (replica.isCorrupt()) {
                     frame.addRecords(LogRecord.newBuilder()
                             .setSerialNumber(replica.getSerialNumber())
@@ -54,10 +56,11 @@ final class PackedReplicas {
                         input.readUInt64(),
                         input.readUInt32(),
                         input.readUInt64(),
+                        frame.getPacketEpochsCount() == 0 ? Packets.NO_EPOCH : frame.getPacketEpochs(replicas.size()),
                         input.readByteArray()));
             }
-        } catch (IOException error) {
-            throw new IllegalArgumentException("a frame's sealed_replicas are truncated", error);
+        } catch (IOException | IndexOutOfBoundsException error) {
+            throw new IllegalArgumentException("a frame's sealed_replicas or packet_epochs are truncated", error);
         }
         return replicas;
     }

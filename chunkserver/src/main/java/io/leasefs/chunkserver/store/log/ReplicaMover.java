@@ -151,6 +151,7 @@ final class ReplicaMover implements ExtentSweep.ExtentConsumer {
                             entry.serialNumber(),
                             new ChunkId(sealed.seal().getFileId(), sealed.seal().getChunkIndex()),
                             sealed.seal().getVersion(),
+                            sealed.seal().getPacketEpoch(),
                             extents.moveExtents(move.build()),
                             requireNonNull(sealedPackets));
         }

@@ -24,6 +24,7 @@ final class SealedLogReplica implements SealedReplica {
     private final long fileId;
     private final int chunkIndex;
     private final long version;
+    private final long packetEpoch;
 
     /** A {@link PackedLocation}. */
     private volatile byte[] location;
@@ -37,17 +38,25 @@ final class SealedLogReplica implements SealedReplica {
                 entry.seal().getFileId(),
                 entry.seal().getChunkIndex(),
                 entry.seal().getVersion(),
+                entry.seal().getPacketEpoch(),
                 PackedLocation.packLocation(entry.seal()));
         this.isCorrupt = entry.isCorrupt();
     }
 
     SealedLogReplica(
-            LogReplicaStore store, long serialNumber, long fileId, int chunkIndex, long version, byte[] location) {
+            LogReplicaStore store,
+            long serialNumber,
+            long fileId,
+            int chunkIndex,
+            long version,
+            long packetEpoch,
+            byte[] location) {
         this.store = store;
         this.serialNumber = serialNumber;
         this.fileId = fileId;
         this.chunkIndex = chunkIndex;
         this.version = version;
+        this.packetEpoch = packetEpoch;
         this.location = location;
     }
 
@@ -66,6 +75,7 @@ final class SealedLogReplica implements SealedReplica {
                 .setFileId(fileId)
                 .setChunkIndex(chunkIndex)
                 .setVersion(version)
+                .setPacketEpoch(packetEpoch)
                 .build();
         return new Sealed(serialNumber, seal, isCorrupt);
     }
@@ -89,6 +99,11 @@ final class SealedLogReplica implements SealedReplica {
     @Override
     public long getVersion() {
         return version;
+    }
+
+    @Override
+    public long getPacketEpoch() {
+        return packetEpoch;
     }
 
     @Override

@@ -44,6 +44,7 @@ final class UnsealedLogReplica extends AbstractUnsealedReplica {
         var header = new ReplicaHeader(
                 new ChunkId(record.getFileId(), record.getChunkIndex()),
                 record.getVersion(),
+                record.getPacketEpoch(),
                 record.getAttempt(),
                 record.getPipelineId(),
                 record.getIsFenced());
@@ -69,7 +70,7 @@ final class UnsealedLogReplica extends AbstractUnsealedReplica {
     @Override
     protected <T> T readStoredPackets(PacketRead<T> read) throws IOException {
         return log.reader().readReplica(serialNumber, entry -> {
-            try (PacketReader packets = log.reader().openPackets(entry, getChunkId())) {
+            try (PacketReader packets = log.reader().openPackets(entry, getChunkId(), getPacketEpoch())) {
                 return read.readFrom(packets);
             }
         });
@@ -121,6 +122,7 @@ final class UnsealedLogReplica extends AbstractUnsealedReplica {
                                 .setFileId(header.chunkId().fileId())
                                 .setChunkIndex(header.chunkId().chunkIndex())
                                 .setVersion(header.version())
+                                .setPacketEpoch(header.packetEpoch())
                                 .setAttempt(header.attempt())
                                 .setPipelineId(header.pipelineId())
                                 .setIsFenced(header.isFenced())));
@@ -129,7 +131,7 @@ final class UnsealedLogReplica extends AbstractUnsealedReplica {
     @Override
     protected CompletableFuture<SealedReplica> storeSeal(PacketIndex sealedIndex) {
         return log.indexCommitter()
-                .commitIndex(serialNumber, getChunkId(), getVersion(), getExtents(), sealedIndex)
+                .commitIndex(serialNumber, getChunkId(), getVersion(), getPacketEpoch(), getExtents(), sealedIndex)
                 .thenApply(_ -> {
                     store.getWriteBehind().recordSeal((Sealed) getEntry(), sealedIndex);
                     store.getDefragmenter().addReplica(getEntry());

@@ -66,6 +66,7 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
     private volatile Progress durable = Progress.getDefaultInstance();
     private volatile @Nullable ReplicaDamage damage;
     private volatile boolean isFailed;
+    private volatile long acknowledgedFlushPoint;
 
     /** Whether an earlier process wrote the packets, so that the end of the synced bytes is unknown. */
     private boolean isLoaded;
@@ -132,6 +133,16 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
     @Override
     public final long getVersion() {
         return header.version();
+    }
+
+    @Override
+    public final long getPacketEpoch() {
+        return header.packetEpoch();
+    }
+
+    @Override
+    public final long getAcknowledgedFlushPoint() {
+        return acknowledgedFlushPoint;
     }
 
     @Override
@@ -266,7 +277,10 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
      * all are intact; otherwise no further call may follow. One thread at a time may call it.
      */
     public final boolean preloadPackets(ByteBuffer packets) {
-        return PacketReader.addIntactPackets(indexBuilder, Unpooled.wrappedBuffer(packets), getChunkId())
+        return PacketReader.addIntactPackets(
+                        indexBuilder,
+                        Unpooled.wrappedBuffer(packets),
+                        new PacketFraming(getChunkId().fileId(), getPacketEpoch()))
                 == packets.remaining();
     }
 
@@ -282,8 +296,8 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
     }
 
     private <T> T readWithOwnFailedBlocks(PacketRead<T> read) throws IOException {
-        return readStoredPackets(reader ->
-                read.readFrom(new PacketReader(reader.allocator(), reader.file(), reader.chunkId(), failedBlocks)));
+        return readStoredPackets(reader -> read.readFrom(new PacketReader(
+                reader.allocator(), reader.file(), reader.chunkId(), reader.packetEpoch(), failedBlocks)));
     }
 
     private PacketScan scanStoredPackets(PacketIndexBuilder builder) throws IOException {
@@ -298,6 +312,8 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
         } catch (IOException e) {
             logError("Cannot read", e);
             return scanner.abortScan(e);
+        } finally {
+            acknowledgedFlushPoint = Math.max(acknowledgedFlushPoint, builder.getAcknowledgedFlushPoint());
         }
     }
 
@@ -316,7 +332,7 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
         durable = scan.prefix();
         damage = scan.damage();
         if (scan.index().packetBytes() < index.packetBytes()) {
-            // Those packets were synced, so whatever has replaced them is no torn write.
+            // Those packets were synced, so no interrupted write explains their loss.
             damage = requireNonNullElse(scan.damage(), ReplicaDamage.getDefaultInstance()).toBuilder()
                     .setTail(ReplicaDamage.Tail.DAMAGED)
                     .build();
@@ -417,6 +433,7 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
         }
         index = newIndex;
         durable = newIndex.extent();
+        acknowledgedFlushPoint = indexBuilder.getAcknowledgedFlushPoint();
         isWriting = false;
         if (queue.hasDuePackets()) {
             startWrite(listener);

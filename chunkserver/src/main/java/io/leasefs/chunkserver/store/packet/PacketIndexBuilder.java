@@ -13,12 +13,14 @@ final class PacketIndexBuilder {
     private final LongArrayList positions = new LongArrayList();
     private PacketSequence sequence = new PacketSequence();
     private long packetBytes;
+    private long acknowledgedFlushPoint;
 
     /** Adds the verified packet at {@code index}, and returns false, without a change, if it is not consecutive. */
     boolean addPacket(ByteBuf buffer, int index) {
         if (!sequence.addPacket(buffer, index)) {
             return false;
         }
+        recordHeader(buffer, index);
         if (positions.isEmpty()
                 || (packetBytes - positions.getLong(positions.size() - 1) >= PacketIndex.ENTRY_SPACING_BYTES
                         && Packets.getPayloadLength(buffer, index) > 0)) {
@@ -27,6 +29,15 @@ final class PacketIndexBuilder {
         }
         packetBytes += Packets.getPacketLength(buffer, index);
         return true;
+    }
+
+    /** Takes the acknowledged flush point from a verified header, whose payload may be invalid. */
+    void recordHeader(ByteBuf buffer, int index) {
+        acknowledgedFlushPoint = Math.max(acknowledgedFlushPoint, Packets.getAcknowledgedFlushPoint(buffer, index));
+    }
+
+    long getAcknowledgedFlushPoint() {
+        return acknowledgedFlushPoint;
     }
 
     /** Adds the gapless packets of {@code index} to an empty builder. */

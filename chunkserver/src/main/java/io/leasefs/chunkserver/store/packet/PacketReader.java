@@ -25,12 +25,17 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the packets of a stored replica. It trusts no byte that a checksum has not covered. Methods block. */
-public record PacketReader(ByteBufAllocator allocator, ReadableFile file, ChunkId chunkId, FailedBlocks failedBlocks)
+public record PacketReader(
+        ByteBufAllocator allocator, ReadableFile file, ChunkId chunkId, long packetEpoch, FailedBlocks failedBlocks)
         implements Closeable {
     /** Bounds the time of one read, because a disk can take seconds to give up on a sector. */
     private static final int MAX_FAILED_BLOCK_COUNT = 16;
 
     private record Block(long index, long failureNumber) {}
+
+    PacketFraming getFraming() {
+        return new PacketFraming(chunkId.fileId(), packetEpoch);
+    }
 
     /** Indexes a file of packets that was sealed to {@code extent}. It throws unless all are intact and cover it. */
     public PacketIndex scanSealedExtent(Progress extent) throws IOException {
@@ -49,9 +54,9 @@ public record PacketReader(ByteBufAllocator allocator, ReadableFile file, ChunkI
     }
 
     /** Adds the intact, consecutive packets at the start of {@code buffer} to {@code builder}, and returns their length. */
-    static int addIntactPackets(PacketIndexBuilder builder, ByteBuf buffer, ChunkId chunkId) {
+    static int addIntactPackets(PacketIndexBuilder builder, ByteBuf buffer, PacketFraming framing) {
         int index = 0;
-        while (isIntact(buffer, index, chunkId) && builder.addPacket(buffer, index)) {
+        while (framing.isIntact(buffer, index) && builder.addPacket(buffer, index)) {
             index += Packets.getPacketLength(buffer, index);
         }
         return index;
@@ -74,7 +79,7 @@ public record PacketReader(ByteBufAllocator allocator, ReadableFile file, ChunkI
         long endOffset = Math.min(offset + length, extentEnd);
         var readError = new AtomicReference<@Nullable IOException>();
         ByteBuf buffer = readBuffer(range.position(), range.lengthBytes(), readError::set);
-        int startIndex = findPacket(buffer, range.startOffset(), offset);
+        int startIndex = findPacket(buffer, offset);
         if (startIndex < 0) {
             buffer.release();
             throw new DamagedReplicaException(
@@ -84,7 +89,7 @@ public record PacketReader(ByteBufAllocator allocator, ReadableFile file, ChunkI
         long nextOffset = Packets.getEndOffset(buffer, startIndex);
         int endIndex = startIndex + Packets.getPacketLength(buffer, startIndex);
         while ((nextOffset < endOffset || isEmptyPacket(buffer, endIndex))
-                && isIntact(buffer, endIndex, chunkId)
+                && getFraming().isIntact(buffer, endIndex)
                 && Packets.getStartOffset(buffer, endIndex) == nextOffset) {
             nextOffset = Packets.getEndOffset(buffer, endIndex);
             endIndex += Packets.getPacketLength(buffer, endIndex);
@@ -93,7 +98,8 @@ public record PacketReader(ByteBufAllocator allocator, ReadableFile file, ChunkI
     }
 
     private static boolean isEmptyPacket(ByteBuf buffer, int index) {
-        return buffer.writerIndex() - index >= Packets.HEADER_BYTES && Packets.getPayloadLength(buffer, index) == 0;
+        return buffer.writerIndex() - index >= Packets.VERSION_1_HEADER_BYTES
+                && Packets.getPayloadLength(buffer, index) == 0;
     }
 
     @Override
@@ -101,53 +107,23 @@ public record PacketReader(ByteBufAllocator allocator, ReadableFile file, ChunkI
         file.close();
     }
 
-    /**
-     * Returns the index of the intact packet that contains {@code offset}, or -1. If a damaged header breaks the chain of
-     * packets, every later index is tried.
-     */
-    private int findPacket(ByteBuf buffer, long bufferOffset, long offset) {
-        int indexLimit = buffer.writerIndex() - Packets.HEADER_BYTES;
-        boolean isPacketStart = true;
-        for (int index = 0; index <= indexLimit; ) {
-            if (containsOffset(buffer, index, bufferOffset, offset)) {
+    /** Returns the index of the intact packet that contains {@code offset}, or -1. {@code buffer} starts with a packet. */
+    private int findPacket(ByteBuf buffer, long offset) {
+        PacketFraming framing = getFraming();
+        boolean isAtPacketStart = true;
+        for (int index = 0;
+                index <= buffer.writerIndex() - framing.getHeaderLength()
+                        && (isAtPacketStart || framing.permitsSearch()); ) {
+            if (Packets.getStartOffset(buffer, index) <= offset
+                    && offset < Packets.getEndOffset(buffer, index)
+                    && framing.isIntact(buffer, index)) {
                 return index;
             }
-            OptionalInt packetBytes =
-                    isPacketStart ? PacketFraming.findPacketBytes(buffer, index, chunkId) : OptionalInt.empty();
-            isPacketStart = packetBytes.isPresent();
-            index += packetBytes.orElse(1);
+            OptionalInt packetLength = isAtPacketStart ? framing.findPacketLength(buffer, index) : OptionalInt.empty();
+            isAtPacketStart = packetLength.isPresent();
+            index += packetLength.orElse(1);
         }
         return -1;
-    }
-
-    private boolean containsOffset(ByteBuf buffer, int index, long bufferOffset, long offset) {
-        long startOffset = Packets.getStartOffset(buffer, index);
-        return startOffset <= offset
-                && offset < Packets.getEndOffset(buffer, index)
-                && (index == 0 || isWholePackets(index, startOffset - bufferOffset))
-                && isIntact(buffer, index, chunkId);
-    }
-
-    /**
-     * Returns whether {@code storedBytes} can be one or more packets with {@code payloadBytes} in total. A search after
-     * damage checks this, because a user's payload may itself contain an intact packet.
-     */
-    static boolean isWholePackets(long storedBytes, long payloadBytes) {
-        long headerBytes = storedBytes - payloadBytes;
-        return payloadBytes >= 0 && headerBytes > 0 && headerBytes % Packets.HEADER_BYTES == 0;
-    }
-
-    static boolean isIntact(ByteBuf buffer, int index, ChunkId chunkId) {
-        if (buffer.writerIndex() - index < Packets.HEADER_BYTES
-                || Packets.getFileId(buffer, index) != chunkId.fileId()) {
-            return false;
-        }
-        try {
-            Packets.verifyPacket(buffer, index, chunkId.fileId());
-            return true;
-        } catch (LeaseFsException _) {
-            return false;
-        }
     }
 
     /** Reads a range. Unreadable blocks are returned as zeros, which fail verification, after a call of {@code errorListener}. */

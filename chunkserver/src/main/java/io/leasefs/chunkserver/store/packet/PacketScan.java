@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param index covers every intact packet, also those after damaged bytes
  * @param prefix the intact packets before the first damaged byte
- * @param damage null if every stored byte belongs to an intact packet, or to an incomplete write at the end
+ * @param damage null if every stored byte belongs to an intact packet, or to a last packet that is cut short and not known to be synced
  * @param hasDeviceError whether a read failed for another reason than a missing file or record, so that it may succeed later
  */
 public record PacketScan(

@@ -2,7 +2,6 @@ package io.leasefs.chunkserver.store.packet;
 
 import com.google.common.base.Throwables;
 import io.leasefs.chunkserver.store.DamagedReplicaException;
-import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ReplicaDamage;
@@ -14,18 +13,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 
-/** Finds the intact packets among the stored bytes of one replica, and resynchronizes after damaged bytes. */
+/**
+ * Reports the intact packets among the stored bytes of one replica, and whether the invalid bytes between them were synced. No
+ * checksum tells an interrupted write from damage, so that decision is left to the recovery, which sees all replicas.
+ */
 final class PacketScanner {
     private static final int BUFFER_BYTES = 1 << 20;
     private static final int MAX_PACKET_BYTES = Packets.HEADER_BYTES + Packets.MAX_PAYLOAD_BYTES;
 
-    /** Bounds a fence result to 2 MiB. The bytes after the last reported extent count as a damaged tail. */
-    private static final int MAX_EXTENT_COUNT = 1 << 16;
+    /** Bounds the reads for the sync evidence of one scan. Earlier holes count as synced. */
+    private static final int MAX_UNSYNCED_HOLE_COUNT = 64;
 
-    /** Bounds the reads that classify the holes of one scan. */
-    private static final int MAX_TORN_HOLE_COUNT = 63;
-
-    /** Tells damage from a torn write: a byte that was synced cannot be torn. */
+    /** A byte that was synced cannot belong to an interrupted write. */
     interface SyncEvidence {
         boolean isSynced(long position) throws IOException;
     }
@@ -38,16 +37,14 @@ final class PacketScanner {
     /** The position of the damaged bytes after each of {@link #endedExtents}. */
     private final List<Long> holePositions = new ArrayList<>();
 
-    /** The flush points from the first damaged packet on. */
-    private int laterFlushPointCount;
-
-    /** The size of the damaged packets after the last intact one whose ends are known. */
-    private long framedHoleBytes;
-
-    /** Whether a hole has a packet without a usable header that is not full, and therefore probably ends a flush. */
-    private boolean mayHideFlushPoints;
-
     private boolean isAtPacketStart = true;
+
+    /** The position of the last packet that has an intact header and ends beyond the stored bytes, or -1. */
+    private long truncatedPosition = -1;
+
+    /** Whether bytes that look like a packet of version 1 follow a header whose length is unconfirmed. */
+    private boolean mayHidePackets;
+
     private boolean hasReadError;
     private boolean hasDeviceError;
 
@@ -64,21 +61,18 @@ final class PacketScanner {
             ByteBuf buffer = reader.readBuffer(position, lengthBytes, this::recordReadError);
             try {
                 int startLimit = position + lengthBytes == limitBytes ? lengthBytes : lengthBytes - MAX_PACKET_BYTES;
-                position += scanBuffer(buffer, position, startLimit, reader.chunkId());
+                position += scanBuffer(buffer, position, startLimit, reader.getFraming());
             } finally {
                 buffer.release();
             }
         }
-        Tail tail = builder.getPacketBytes() == limitBytes
-                ? Tail.INTACT
-                : classifyBytes(reader, builder.getPacketBytes(), limitBytes, evidence);
-        return summarizeScan(tail, mayBeReorderedWrite(reader, limitBytes, evidence));
+        return summarizeScan(classifyTail(reader.getFraming(), limitBytes, evidence), countUnsyncedHoles(evidence));
     }
 
     /** Ends a scan whose remaining bytes cannot be read at all. */
     PacketScan abortScan(IOException error) {
         recordReadError(error);
-        return summarizeScan(Tail.DAMAGED, false);
+        return summarizeScan(Tail.DAMAGED, 0);
     }
 
     private void recordReadError(IOException error) {
@@ -88,98 +82,94 @@ final class PacketScanner {
     }
 
     /** Adds the packets that start below {@code startLimit}, and returns the index at which the scan continues. */
-    private int scanBuffer(ByteBuf buffer, long bufferPosition, int startLimit, ChunkId chunkId) {
+    private int scanBuffer(ByteBuf buffer, long bufferPosition, int startLimit, PacketFraming framing) {
         int index = 0;
         while (index < Math.min(startLimit, buffer.writerIndex())) {
-            boolean isAdded =
-                    PacketReader.isIntact(buffer, index, chunkId) && addPacket(buffer, index, bufferPosition + index);
-            OptionalInt packetBytes = OptionalInt.empty();
+            boolean isIntact = framing.isIntact(buffer, index);
+            boolean isAdded = isIntact
+                    && (isAtPacketStart || framing.permitsSearch())
+                    && addPacket(buffer, index, bufferPosition + index);
+            mayHidePackets |= isIntact && !isAtPacketStart && !framing.permitsSearch();
+            OptionalInt packetLength = OptionalInt.empty();
             if (isAdded) {
-                packetBytes = OptionalInt.of(Packets.getPacketLength(buffer, index));
-            } else if (isAtPacketStart) {
-                packetBytes = PacketFraming.findPacketBytes(buffer, index, chunkId);
-                framedHoleBytes += packetBytes.orElse(0);
-                if (packetBytes.isPresent() && Packets.isFlushPoint(buffer, index)) {
-                    laterFlushPointCount++;
+                packetLength = OptionalInt.of(Packets.getPacketLength(buffer, index));
+            } else {
+                if (framing.hasIntactHeader(buffer, index)) {
+                    builder.recordHeader(buffer, index);
                 }
+                packetLength = isAtPacketStart ? framing.findPacketLength(buffer, index) : packetLength;
             }
-            isAtPacketStart = packetBytes.isPresent();
-            index += packetBytes.orElse(1);
+            isAtPacketStart = packetLength.isPresent();
+            if (isAtPacketStart && index + packetLength.getAsInt() > buffer.writerIndex()) {
+                truncatedPosition = bufferPosition + index;
+            }
+            index += packetLength.orElse(1);
         }
+        isAtPacketStart &= index >= startLimit;
         return Math.max(index, startLimit);
     }
 
+    /** Refuses a packet whose offset goes back, or does not match the length of the bytes before it. */
     private boolean addPacket(ByteBuf buffer, int index, long position) {
         long skippedBytes = position - builder.getPacketBytes();
         if (skippedBytes > 0) {
             Progress extent = builder.getLastExtent();
+            int headerLength = Packets.getHeaderLength(buffer, index);
             long skippedPayloadBytes = Packets.getStartOffset(buffer, index) - extent.getEndOffset();
-            if (builder.getPacketBytes() > 0 && !PacketReader.isWholePackets(skippedBytes, skippedPayloadBytes)) {
+            long skippedHeaderBytes = skippedBytes - skippedPayloadBytes;
+            if (builder.getPacketBytes() > 0
+                    && (skippedPayloadBytes < 0 || skippedHeaderBytes <= 0 || skippedHeaderBytes % headerLength != 0)) {
                 return false;
             }
             endedExtents.add(extent);
             holePositions.add(builder.getPacketBytes());
             builder.skipBytes(skippedBytes);
-            mayHideFlushPoints |= (skippedBytes - framedHoleBytes) % MAX_PACKET_BYTES != 0;
-            framedHoleBytes = 0;
-            if (skippedBytes == Packets.HEADER_BYTES) {
+            if (skippedBytes == headerLength) {
                 // Only an empty packet is that short, and every empty packet is a flush point.
                 builder.addFlushPoint(Packets.getStartOffset(buffer, index));
             }
         }
-        if (!endedExtents.isEmpty() && Packets.isFlushPoint(buffer, index)) {
-            laterFlushPointCount++;
-        }
         return builder.addPacket(buffer, index);
     }
 
-    /** A recovery drops the packets after such holes, so more than one flush there must wait for an operator. */
-    private boolean mayBeReorderedWrite(PacketReader reader, long limitBytes, SyncEvidence evidence)
-            throws IOException {
-        if (holePositions.isEmpty()
-                || holePositions.size() > MAX_TORN_HOLE_COUNT
-                || laterFlushPointCount > 1
-                || mayHideFlushPoints) {
-            return false;
+    private Tail classifyTail(PacketFraming framing, long limitBytes, SyncEvidence evidence) throws IOException {
+        long position = builder.getPacketBytes();
+        if (position == limitBytes) {
+            return Tail.INTACT;
         }
-        for (long position : holePositions) {
-            if (classifyBytes(reader, position, limitBytes, evidence) != Tail.INTACT) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    /** A torn packet was never acknowledged, so it does not count as damage. Any other invalid packet may have been. */
-    private Tail classifyBytes(PacketReader reader, long position, long limitBytes, SyncEvidence evidence)
-            throws IOException {
-        if (hasReadError || evidence.isSynced(position)) {
+        if (hasReadError || mayHidePackets || evidence.isSynced(position)) {
             return Tail.DAMAGED;
         }
-        int lengthBytes = (int) Math.min(limitBytes - position, TornPackets.MAX_INSPECTED_BYTES);
-        ByteBuf tail = reader.readBuffer(position, lengthBytes, this::recordReadError);
-        try {
-            if (hasReadError) {
-                return Tail.DAMAGED;
-            }
-            return TornPackets.isTorn(tail, reader.chunkId()) ? Tail.INTACT : Tail.POSSIBLY_TORN;
-        } finally {
-            tail.release();
-        }
+        boolean isShort = position == truncatedPosition || limitBytes - position < framing.getHeaderLength();
+        return isShort ? Tail.INTACT : Tail.INVALID;
     }
 
-    private PacketScan summarizeScan(Tail tail, boolean mayBeReorderedWrite) {
+    /** Bytes are synced in order, so the evidence for one hole covers all earlier ones. */
+    private int countUnsyncedHoles(SyncEvidence evidence) throws IOException {
+        int count = 0;
+        for (long position : holePositions.reversed()) {
+            if (hasReadError || count == MAX_UNSYNCED_HOLE_COUNT || evidence.isSynced(position)) {
+                break;
+            }
+            count++;
+        }
+        return count;
+    }
+
+    private PacketScan summarizeScan(Tail tail, int unsyncedHoleCount) {
         PacketIndex index = builder.buildIndex();
         List<Progress> extents = new ArrayList<>(endedExtents);
         extents.add(builder.getLastExtent());
         if (tail == Tail.INTACT && extents.size() == 1) {
             return new PacketScan(index, extents.getFirst(), null, false);
         }
+        // Only a chunk that a writer of release 0.3.0 or earlier filled can have more extents.
+        boolean isTruncated = extents.size() > Packets.MAX_CHUNK_PACKET_COUNT;
         ReplicaDamage.Builder damage = ReplicaDamage.newBuilder()
-                .addAllLaterExtents(extents.subList(1, Math.min(extents.size(), MAX_EXTENT_COUNT)))
-                .setTail(extents.size() > MAX_EXTENT_COUNT ? Tail.DAMAGED : tail)
+                .addAllLaterExtents(extents.subList(1, Math.min(extents.size(), Packets.MAX_CHUNK_PACKET_COUNT)))
+                .setTail(isTruncated ? Tail.DAMAGED : tail)
                 .setHasReadError(hasReadError)
-                .setMayBeReorderedWrite(mayBeReorderedWrite);
+                .setUnsyncedHoleCount(isTruncated ? 0 : unsyncedHoleCount);
         return new PacketScan(index, extents.getFirst(), damage.build(), hasDeviceError);
     }
 }
