@@ -6,7 +6,10 @@ import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.ReportMessage;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -45,11 +48,16 @@ public final class ReportAcceptor {
             DeferredConnection deferred = deferredConnections.removeFirst();
             deferred.listener = receiver.apply(deferred.connection);
             deferred.connection.setReadEnabled(true);
+            deferred.earlyMessages.forEach(message -> deferred.onMessage(message, Unpooled.EMPTY_BUFFER));
+            deferred.earlyMessages.clear();
         }
     }
 
     private final class DeferredConnection implements ConnectionListener<ReportMessage> {
         final Connection<ReportCommand> connection;
+
+        /** The messages that the connection had read before reading stopped. */
+        final List<ReportMessage> earlyMessages = new ArrayList<>();
 
         @Nullable
         ConnectionListener<ReportMessage> listener;
@@ -58,11 +66,12 @@ public final class ReportAcceptor {
             this.connection = connection;
         }
 
-        /** An unread connection delivers messages only directly before it reports its close. */
         @Override
         public void onMessage(ReportMessage message, ByteBuf payload) {
             if (listener != null) {
                 listener.onMessage(message, payload);
+            } else {
+                earlyMessages.add(message);
             }
         }
 
