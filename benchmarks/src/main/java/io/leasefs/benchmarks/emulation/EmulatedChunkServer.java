@@ -208,6 +208,7 @@ final class EmulatedChunkServer {
         FenceResult.Builder result = FenceResult.newBuilder()
                 .setFileId(fence.getFileId())
                 .setChunkIndex(fence.getChunkIndex())
+                .setPipelineId(fence.getPipelineId())
                 .setVersion(fence.getVersion());
         if (replica.getState() == ReplicaState.UNSEALED && replica.getPipelineId() == fence.getPipelineId()) {
             activeLeases.removeIf(lease -> lease.getFileId() == fence.getFileId());
