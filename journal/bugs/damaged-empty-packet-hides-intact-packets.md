@@ -9,3 +9,5 @@ continue up to the stated end, which more damage or a torn write prevents. Up to
 **Still open.** No fix was attempted. Taking such a packet for a stored one would return a nested packet's bytes after a torn write again. A checksum that covers a packet's position would settle both, and changes the formats.
 
 **Test.** `DamagedTailTest.findsPacketBetweenEmptyPacketWithDamagedLengthAndLaterDamage`, an expected failure. `findsPacketAfterEmptyPacketIfItsLengthOrALaterPacketIsDamaged` has the controls.
+
+**Superseded** by [packet version 2](../packet-format.md), which removed these heuristics.

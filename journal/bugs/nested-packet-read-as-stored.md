@@ -17,3 +17,5 @@ of its replica would close that, which changes the stored and the wire format. I
 
 **Tests.** `DamagedTailTest.ignoresPacketInPayloadOfPacketWithAnyDamagedByte`, `ignoresPacketInPayloadOfPacketThatIsCutShort` and `ignoresPacketInPayloadOfTornWriteWithTwoPackets`.
 `ignoresPacketInPayloadOfPacketWithDestroyedHeader` is the expected failure.
+
+**Superseded** by [packet version 2](../packet-format.md), which removed these heuristics.

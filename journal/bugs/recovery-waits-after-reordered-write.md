@@ -37,3 +37,5 @@ faults. Cutting without the marker was not kept either: it turns this wait into 
 No acknowledged byte is lost: the alert `recovery_data_missing` names the file, and `leasefs admin accept-data-loss` closes it.
 
 **Test.** `RecoveryDurabilityTest.recoversOnlyReplicaWhoseUnsyncedWriteWasStoredOutOfOrder`, an expected failure.
+
+**Superseded** by [packet version 2](../packet-format.md), which removed these heuristics.

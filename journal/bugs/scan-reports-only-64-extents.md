@@ -14,3 +14,5 @@ which to report, and the leader must merge several answers of one member, betwee
 
 **Tests.** `DamagedTailTest.reportsEveryIntactExtentOfHeavilyDamagedReplica` and `ReplicaCommandTest.splitsLargeFenceResultsIntoSeveralMessages`.
 `DamagedTailTest.reportsMoreExtentsThanOneMessageHolds` is the expected failure.
+
+**Superseded** by [packet version 2](../packet-format.md), which removed these heuristics.

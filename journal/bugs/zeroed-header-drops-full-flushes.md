@@ -9,3 +9,5 @@ from its header on, on all three servers. The file closed after the 28th. Flushe
 The bug came with [that rule](power-loss-with-reordered-write-blocked-recovery.md), before which such a file waited. The rule stays, because a power loss is within P1, and the same damage on three servers is not.
 
 **Test.** `DamagedTailTest.countsFullFlushWithZeroedHeaderInHoleOfReorderedWrite`, an expected failure.
+
+**Superseded** by [packet version 2](../packet-format.md), which removed these heuristics.

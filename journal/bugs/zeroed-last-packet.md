@@ -20,3 +20,5 @@ raise an alert: a flush is lost only if its other two replicas are lost too. A m
 second before a crash. It was not built, because a busy disk always has such a last batch.
 The same holds for several damaged bytes in a last packet whose own payload has a sector of zeros, or ends in zeros: a torn write of other data
 gives those bytes too. [One damaged byte is recognized](damaged-last-packet-looked-torn.md).
+
+**Superseded** by [packet version 2](../packet-format.md), which removed these heuristics.

@@ -25,15 +25,24 @@ final class PacketTranslator {
             int payloadLength = (int) Math.min(Packets.getPayloadLength(packets, index), endOffset);
             int resultIndex = result.writerIndex();
             long epoch = Packets.getEpoch(packets, index) == Packets.NO_EPOCH ? Packets.NO_EPOCH : command.getVersion();
-// A capture time belongs to the first byte of its packet.
-CaptureTime time = payloadLength == Packets.getPayloadLength(packets, index) ? Packets.findCaptureTime(packets, index) : null;
-result.writeZero(Packets.getHeaderLength(epoch))
+            // A capture time belongs to the first byte of its packet.
+            CaptureTime time = payloadLength == Packets.getPayloadLength(packets, index)
+                    ? Packets.findCaptureTime(packets, index)
+                    : null;
+            result.writeZero(Packets.getHeaderLength(epoch))
                     .writeBytes(
                             packets, index + Packets.getPacketLength(packets, index) - payloadLength, payloadLength);
             Packets.setHeader(
                     result,
                     resultIndex,
-                    new PacketHeader(command.getFileId(), epoch, endOffset - payloadLength, payloadLength, Packets.isFlushPoint(packets, index), 0, time));
+                    new PacketHeader(
+                            command.getFileId(),
+                            epoch,
+                            endOffset - payloadLength,
+                            payloadLength,
+                            Packets.isFlushPoint(packets, index),
+                            0,
+                            time));
         }
         return result;
     }

@@ -14,6 +14,7 @@ import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.ReportMessage;
 import io.leasefs.testkit.Envelope;
+import io.leasefs.testkit.MessageRewriter;
 import io.leasefs.testkit.Scheduler;
 import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.servers.ClusterOptions;
@@ -123,6 +124,36 @@ class UpgradeFinalizationTest extends ScenarioFixture {
         runAdminCommand(AdminRequest.newBuilder().setDeclareSilentServersDead(Empty.getDefaultInstance()));
 
         finalizeUpgrade();
+    }
+
+    @Test
+    void waitsForOutdatedChunkServerAndGivesOneThatReturnsLaterNoChunks() throws IOException {
+        SimulatedChunkServer server = cluster.getChunkServers().getFirst();
+        network.rewriteMessages(delivery -> List.of(
+                delivery.message() instanceof ReportMessage report
+                                && report.getHello().getName().equals(server.toString())
+                        ? new MessageRewriter.Delivery(
+                                report.toBuilder()
+                                        .setHello(report.getHello().toBuilder().clearSupportedVersion())
+                                        .build(),
+                                delivery.payload())
+                        : delivery));
+        server.restartProcess();
+        runForSeconds(3);
+        assertThatThrownBy(this::finalizeUpgrade).hasMessageContaining("run an earlier release: " + server);
+        server.crashProcess();
+        runForSeconds(1);
+        runAdminCommand(AdminRequest.newBuilder().setDeclareSilentServersDead(Empty.getDefaultInstance()));
+        finalizeUpgrade();
+
+        server.startProcess();
+        runForSeconds(40);
+        writeFile(PATH, 20 * CHUNK_BYTES);
+
+        assertThat(getLeaderStatus().getAlertsList())
+                .extracting(Alert::getKind)
+                .containsExactly("chunk_server_outdated");
+        assertThat(server.getReportedReplicas()).isEmpty();
     }
 
     private DirectConnection connectOutdatedClient() {

@@ -1,6 +1,5 @@
 package io.leasefs.verification.fuzz;
 
-import io.leasefs.protocol.ClusterVersions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -13,6 +12,7 @@ import io.leasefs.metadata.wire.ImageBlock;
 import io.leasefs.metadata.wire.ImageHeader;
 import io.leasefs.metadata.wire.InodeRecord;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.ClusterVersions;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;
@@ -90,7 +90,9 @@ final class BadInputTest {
 
         for (int callId = 0; callId < 1000; callId++) {
             connection.send(MetadataRequest.newBuilder()
-                    .setCallId(callId).setSupportedVersion(ClusterVersions.CURRENT_VERSION).setToken(SimulatedCredentials.ROOT_TOKEN.revealBytes())
+                    .setCallId(callId)
+                    .setSupportedVersion(ClusterVersions.CURRENT_VERSION)
+                    .setToken(SimulatedCredentials.ROOT_TOKEN.revealBytes())
                     .setList(ListDirectory.newBuilder().setPath("/"))
                     .build());
         }

@@ -38,8 +38,7 @@ public final class Checksums {
                     bytes, position + Integer.BYTES, Math.min(end, Packets.getPayloadIndex(packets, position)));
             int headerChecksumPosition = position + Packets.HEADER_BYTES - Integer.BYTES;
             if (Packets.getHeaderLength(packets, position) == Packets.HEADER_BYTES
-                    && position + Packets.HEADER_BYTES <= end
-                    && !input.readChance(8)) {
+                    && position + Packets.HEADER_BYTES <= end) {
                 setChecksum(bytes, headerChecksumPosition, position + Integer.BYTES, headerChecksumPosition);
             }
             setChecksum(

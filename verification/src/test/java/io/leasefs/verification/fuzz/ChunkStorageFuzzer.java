@@ -2,6 +2,7 @@ package io.leasefs.verification.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leasefs.chunkserver.store.ReplicaHeader;
 import io.leasefs.chunkserver.store.StoreFixture;
 import io.leasefs.chunkserver.store.StoredReplica;
 import io.leasefs.chunkserver.store.UnsealedReplica;
@@ -81,12 +82,14 @@ public final class ChunkStorageFuzzer {
         assertThat(cluster.findLeader()).isPresent();
     }
 
-    /** Leaves an empty, an open, a fenced and a sealed replica on the disk of a crashed store. */
+    /** Leaves an empty, an open, a fenced and a sealed replica on the disk of a crashed store. The fenced one has packets of version 1. */
     private static StoreFixture createPopulatedStore(StoreFixture.StoreType storeType) {
         var fixture = new StoreFixture(storeType, 1, null);
         for (int chunkIndex = 0; chunkIndex < 4; chunkIndex++) {
-            UnsealedReplica replica =
-                    fixture.waitFor(fixture.store.createReplica(StoreFixture.createHeader(chunkIndex)));
+            ReplicaHeader header = StoreFixture.createHeader(chunkIndex);
+            long packetEpoch = chunkIndex == 2 ? Packets.NO_EPOCH : header.packetEpoch();
+            UnsealedReplica replica = fixture.waitFor(fixture.store.createReplica(new ReplicaHeader(
+                    header.chunkId(), header.version(), packetEpoch, header.attempt(), header.pipelineId(), false)));
             if (chunkIndex > 0) {
                 fixture.appendRange(replica, 100, chunkIndex == 3 ? 140_000 : 400);
             }
@@ -105,7 +108,7 @@ public final class ChunkStorageFuzzer {
         byte[] bytes = disk.readFile(path);
         switch (bytes.length < Checksums.FOOTER_TRAILER_BYTES ? 0 : input.readIndex(8)) {
             case 0 -> {
-                String[] fields = path.split("(?=[_.])|(?<=[_./])", -1);
+                String[] fields = path.split("(?=[_.@])|(?<=[_./@])", -1);
                 int fieldIndex = 1 + input.readIndex(fields.length - 1);
                 fields[fieldIndex] = fieldIndex == fields.length - 1
                         ? input.readElement(List.of("open", "fenced", "sealed", "corrupt", "temporary"))
@@ -158,7 +161,9 @@ public final class ChunkStorageFuzzer {
             } catch (IOException _) {
                 continue;
             }
-            assertThat(packets.readableBytes()).isBetween(Packets.HEADER_BYTES, Protocols.MAX_MESSAGE_PAYLOAD_BYTES);
+            assertThat(packets.readableBytes())
+                    .isBetween(Packets.VERSION_1_HEADER_BYTES, Protocols.MAX_MESSAGE_PAYLOAD_BYTES);
+            assertThat(Packets.getEpoch(packets, packets.readerIndex())).isEqualTo(replica.getPacketEpoch());
             try {
                 VerifiedPackets.verifyPackets(packets, replica.getChunkId().fileId(), offset);
             } catch (IOException error) {
