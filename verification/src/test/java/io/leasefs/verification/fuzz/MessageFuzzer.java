@@ -44,14 +44,20 @@ final class MessageFuzzer {
 
     static void runInput(FuzzInput input) throws IOException {
         var fuzzer = new MessageFuzzer();
-        fuzzer.cluster.getNetwork().rewriteMessages(new MessageRewriteRules(input));
+        var rules = new MessageRewriteRules(input);
+        fuzzer.cluster.getNetwork().rewriteMessages(rules);
         try {
             fuzzer.runFileOperations();
             fuzzer.runRecoveryAndRepair();
             fuzzer.replayLog();
         } catch (InvariantViolation violation) {
-            // The checker sees the reports as they were sent, and the leader sees them mutated.
-            if (!violation.getInvariantName().startsWith("P6")) {
+            // The checker sees the reports as they were sent, and the leader sees them mutated. A mutated packet with
+            // valid
+            // checksums gives one replica offsets that no writer wrote, which the discard checker takes for bytes of
+            // the file.
+            if (!violation.getInvariantName().startsWith("P6")
+                    && !(rules.hasMutatedPacket()
+                            && violation.getInvariantName().equals("P1-redundant-discard"))) {
                 throw violation;
             }
         }

@@ -21,6 +21,7 @@ final class MessageRewriteRules implements MessageRewriter {
             .toList();
 
     private final List<Rule> rules = new ArrayList<>();
+    private boolean hasMutatedPacket;
 
     MessageRewriteRules(FuzzInput input) {
         while (input.hasRemaining() && rules.size() < MAX_RULE_COUNT) {
@@ -36,7 +37,13 @@ final class MessageRewriteRules implements MessageRewriter {
                 deliveries = rule.applyRule(deliveries.getLast());
             }
         }
+        hasMutatedPacket |=
+                deliveries.stream().anyMatch(delivery -> !Arrays.equals(delivery.payload(), original.payload()));
         return deliveries;
+    }
+
+    boolean hasMutatedPacket() {
+        return hasMutatedPacket;
     }
 
     private static final class Rule {

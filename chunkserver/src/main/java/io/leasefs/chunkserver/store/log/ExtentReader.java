@@ -6,6 +6,7 @@ import io.leasefs.protocol.disk.DiskFile;
 import io.leasefs.protocol.disk.ReadableFile;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +66,8 @@ final class ExtentReader implements ReadableFile {
             try {
                 if (Addresses.getSegment(address) == Addresses.getSegment(Addresses.LOST_ADDRESS)) {
                     hasLostBytes = true;
-                    part.put(new byte[contiguousBytes]).limit(contiguousBytes);
+                    Unpooled.wrappedBuffer(part).setZero(0, contiguousBytes);
+                    part.limit(contiguousBytes).position(contiguousBytes);
                 } else if (nearbyBytes > contiguousBytes) {
                     readAcrossGaps(part, nextPosition);
                 } else {
