@@ -24,6 +24,7 @@ describes the code of its time, and some of the commits that it names are not in
 - [flush-cpu](flush-cpu.md): the CPU time of a flush
 - [client-structure](client-structure.md): threads, memory and retries in the client
 - [container-boundaries](container-boundaries.md): flush points at the boundaries of MPEG-TS, MP4 and Matroska
+- [classifying-input](classifying-input.md): a scanner that classifies every byte, and overlaps without predictions
 - [recorder](recorder.md): the spool, roll-over at key frames, and takeover
 
 ## Reading and interfaces

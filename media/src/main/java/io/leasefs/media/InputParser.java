@@ -28,8 +28,10 @@ final class InputParser {
     private final ParserListener listener;
     private final SignatureMatcher matcher;
 
+    private final byte[] windowArray = new byte[WINDOW_BYTES];
+
     /** Holds the input from {@code windowOffset} on, up to its limit. */
-    private final ByteBuffer window = ByteBuffer.allocate(WINDOW_BYTES).limit(0);
+    private final ByteBuffer window = ByteBuffer.wrap(windowArray).limit(0);
 
     private long windowOffset;
 
@@ -161,7 +163,7 @@ final class InputParser {
         int index = isSynchronized && !listener.needsKeyFrames() ? window.limit() : toIndex(searchOffset);
         Signature signature = null;
         for (; index < window.limit(); index++) {
-            index = matcher.skipToCandidate(window, index, windowOffset, isSynchronized);
+            index = matcher.skipToCandidate(windowArray, index, window.limit(), windowOffset, isSynchronized);
             if (index == window.limit()) {
                 break;
             }

@@ -14,6 +14,7 @@ import io.leasefs.media.scan.InputFormat;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Recognizes the offsets at which a parser can start. The shorter a signature is, the fewer offsets it applies to. */
@@ -58,6 +59,28 @@ final class SignatureMatcher {
 
     /** The distance from the start of an M2TS packet to its sync byte. */
     private static final int MAX_SYNC_DISTANCE = 4;
+
+    private static final int BOX_KIND = 1;
+    private static final int ELEMENT_KIND = 2;
+    private static final int PACKET_KIND = 4;
+    private static final int PREFIXED_PACKET_KIND = 8;
+
+    /** The kinds of signatures that can have a byte. Two look-ups rule out most offsets, so a search need not try each rule. */
+    private static final byte[] KINDS_BY_FIRST_BYTE = createKindTable(value -> PREFIXED_PACKET_KIND
+            | switch (value) {
+                case 0 -> BOX_KIND;
+                case 0x15, 0x16, 0x1A, 0x1F -> ELEMENT_KIND;
+                case SYNC_BYTE -> PACKET_KIND;
+                default -> 0;
+            });
+
+    private static final byte[] KINDS_BY_FIFTH_BYTE = createKindTable(value -> ELEMENT_KIND
+            | PACKET_KIND
+            | switch (value) {
+                case 'f', 'm' -> BOX_KIND;
+                case SYNC_BYTE -> PREFIXED_PACKET_KIND;
+                default -> 0;
+            });
 
     /** These are too long to occur in frames by chance, so they apply at any offset. */
     private static final List<Rule> STREAM_STARTS = List.of(
@@ -108,24 +131,18 @@ final class SignatureMatcher {
         return format.allowsContainer(containerFormat);
     }
 
-    /** Returns the first index from {@code firstIndex} on whose bytes do not rule out a signature, or the limit. */
-    int skipToCandidate(ByteBuffer window, int firstIndex, long windowOffset, boolean isInContainer) {
+    /** Returns the first index from {@code firstIndex} on whose bytes do not rule out a signature, or {@code limit}. */
+    int skipToCandidate(byte[] window, int firstIndex, int limit, long windowOffset, boolean isInContainer) {
         if (!isInContainer && windowOffset + firstIndex == startOffset) {
             return firstIndex;
         }
-        int lastIndex = window.limit() - MAX_SYNC_DISTANCE - 1;
-        int index = firstIndex;
-        for (; index <= lastIndex; index++) {
-            byte first = window.get(index);
-            byte fifth = window.get(index + MAX_SYNC_DISTANCE);
-            // A box has its type at the fifth byte. The long ids of Matroska start with the bits 0001.
-            if (first == SYNC_BYTE
-                    || (first == 0 && fifth >= 'a')
-                    || (isInContainer ? first == 0x1A : fifth == SYNC_BYTE || first >> 4 == 1)) {
-                break;
+        for (int index = firstIndex; index < limit - MAX_SYNC_DISTANCE; index++) {
+            int kinds = KINDS_BY_FIRST_BYTE[window[index] & 0xFF] & KINDS_BY_FIFTH_BYTE[window[index + MAX_SYNC_DISTANCE] & 0xFF];
+            if (kinds != 0 && mayMatch(kinds, window, index, isInContainer)) {
+                return index;
             }
         }
-        return index;
+        return Math.max(firstIndex, limit - MAX_SYNC_DISTANCE);
     }
 
     /** Returns null if no stream starts at {@code index}. */
@@ -157,6 +174,22 @@ final class SignatureMatcher {
             signature = matchRules(BEFORE_MOVIE, header, 0, true);
         }
         return signature == null || !allowsContainer(signature.format) ? null : signature.selectParser(null, listener);
+    }
+
+    private static boolean mayMatch(int kinds, byte[] window, int index, boolean isInContainer) {
+        // The second byte of each long Matroska id is a capital letter, and that of a table packet is "@" or "`".
+        return (kinds & BOX_KIND) != 0
+                || ((kinds & ELEMENT_KIND) != 0 && window[index + 1] >= 'C' && window[index + 1] <= 'T')
+                || ((kinds & PACKET_KIND) != 0 && (!isInContainer || (window[index + 1] & 0xDF) == '@'))
+                || ((kinds & PREFIXED_PACKET_KIND) != 0 && !isInContainer);
+    }
+
+    private static byte[] createKindTable(IntUnaryOperator kindsOfByte) {
+        byte[] table = new byte[256];
+        for (int value = 0; value < table.length; value++) {
+            table[value] = (byte) kindsOfByte.applyAsInt(value);
+        }
+        return table;
     }
 
     private List<Rule> getRules(@Nullable ContainerParser lastParser, long offset) {

@@ -26,6 +26,9 @@ final class SpanClassifier implements ParserListener {
     /** A longer line of text is classified in parts. */
     private static final int MAX_LINE_BYTES = 4 << 10;
 
+    /** Bounds the memory for a unit of many tiny frames. Its further key frames are ignored. */
+    private static final int MAX_PENDING_KEY_FRAME_COUNT = 4096;
+
     private final InputFormat format;
     private final Consumer<ScanEvent> consumer;
     private final OverlapFinder overlapFinder = new OverlapFinder();
@@ -174,6 +177,9 @@ final class SpanClassifier implements ParserListener {
 
     @Override
     public void addKeyFrame(KeyFrame keyFrame) {
+        if (keyFrames.size() == MAX_PENDING_KEY_FRAME_COUNT) {
+            return;
+        }
         int index = keyFrames.size();
         while (index > 0 && keyFrames.get(index - 1).keyFrame.offset() > keyFrame.offset()) {
             index--;

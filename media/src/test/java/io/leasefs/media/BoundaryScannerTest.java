@@ -34,7 +34,7 @@ class BoundaryScannerTest {
     private static final int VIDEO_PID = 256;
     private static final int AUDIO_PID = 257;
 
-    private final ScannedStream stream = new ScannedStream();
+    private final BoundaryRecorder stream = new BoundaryRecorder();
     private final BoundaryScanner scanner = stream.scanner;
     private final List<Long> boundaries = stream.boundaries;
     private long offset;

@@ -9,7 +9,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 
-/** Builds MPEG-TS packets and MP4 boxes with valid framing around meaningless payloads. */
+/** Builds MPEG-TS packets, MP4 boxes and Matroska clusters with valid framing around meaningless payloads. */
 public final class SyntheticContainers {
     public static final int PACKET_BYTES = 188;
 
@@ -26,15 +26,17 @@ public final class SyntheticContainers {
         return createProgramTables(firstPid, streamCount, 0x1B);
     }
 
-    static List<byte[]> createProgramTables(int firstPid, int streamCount, int streamType) {
+    public static List<byte[]> createProgramTables(int firstPid, int streamCount, int streamType) {
         ByteBuffer map = ByteBuffer.allocate(17 + 5 * streamCount);
         map.putShort((short) 2).putShort((short) (0xB000 | (map.limit() - 4))).position(13);
         for (int index = 0; index < streamCount; index++) {
             map.put((byte) streamType).putShort((short) (firstPid + index)).putShort((short) 0);
         }
-        var packets =
-                new ArrayList<>(splitIntoPackets(0, HexFormat.of().parseHex("0000b00d0001c100000001f00000000000")));
-        packets.addAll(splitIntoPackets(0x1000, map.array()));
+        // The section is the current one of program 1.
+        map.put(4, HexFormat.of().parseHex("0001c1"));
+        var packets = new ArrayList<>(
+                splitIntoPackets(0, addChecksum(HexFormat.of().parseHex("0000b00d0001c100000001f00000000000"))));
+        packets.addAll(splitIntoPackets(0x1000, addChecksum(map.array())));
         return packets;
     }
 
@@ -43,6 +45,18 @@ public final class SyntheticContainers {
         byte[] pes = new byte[6 + bodyBytes];
         ByteBuffer.wrap(pes).putInt(0x1E0).putShort((short) (isLengthDeclared ? bodyBytes : 0));
         return splitIntoPackets(pid, pes);
+    }
+
+    /** Sets the last four bytes of a section that follows a pointer byte. */
+    private static byte[] addChecksum(byte[] payload) {
+        int crc = -1;
+        for (int index = 1; index < payload.length - Integer.BYTES; index++) {
+            crc ^= payload[index] << 24;
+            for (int bit = 0; bit < Byte.SIZE; bit++) {
+                crc = crc << 1 ^ (crc < 0 ? 0x04C11DB7 : 0);
+            }
+        }
+        return ByteBuffer.wrap(payload).putInt(payload.length - Integer.BYTES, crc).array();
     }
 
     private static List<byte[]> splitIntoPackets(int pid, byte[] pes) {
@@ -88,6 +102,18 @@ public final class SyntheticContainers {
                 .array();
         return createBox(
                 "moof", createBox("traf", Bytes.concat(createBox("tfhd", trackHeader), createBox("trun", run))));
+    }
+
+    /** Returns a header with one track of VP8. */
+    public static byte[] createMatroskaHeader() {
+        return HexFormat.of().parseHex("1a45dfa3874282847765626d" + "18538067ff" + "1654ae6b8fae8dd781018381018685565f565038");
+    }
+
+    /** Returns a cluster with one block of at most 100 bytes. */
+    public static byte[] createCluster(boolean isSized, boolean isKeyFrame, byte[] frame) {
+        int blockBytes = 4 + frame.length;
+        String header = "1f43b675%02xe78100a3%02x810000%02x".formatted(isSized ? 0x85 + blockBytes : 0xFF, 0x80 + blockBytes, isKeyFrame ? 0x80 : 0);
+        return Bytes.concat(HexFormat.of().parseHex(header), frame);
     }
 
     public static byte[] createBox(String type, byte[] body) {

@@ -10,11 +10,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.leasefs.testkit.Clips;
-import io.leasefs.testkit.ExpectedFailure;
+import io.leasefs.media.scan.Span;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -29,11 +27,13 @@ class TransportStreamTest {
     private static final int VIDEO_PID = 256;
     private static final int PREVIEW_PID = 257;
     private static final int AUDIO_PID = 258;
+    private static final int NULL_PID = 0x1FFF;
     private static final int FULL_PAYLOAD_BYTES = 184;
     private static final int STUFFED_PAYLOAD_BYTES = 100;
 
-    private final ScannedStream stream = new ScannedStream();
-    private final int[] countersByPid = new int[TransportPacket.NULL_PID + 1];
+    private final BoundaryRecorder stream = new BoundaryRecorder();
+    private ScannedInput input = new ScannedInput();
+    private final int[] countersByPid = new int[NULL_PID + 1];
 
     @TempDir
     private Path directory;
@@ -123,23 +123,30 @@ class TransportStreamTest {
         assertThat(stream.getBoundary()).isEqualTo(expectedBoundary);
     }
 
+    /** The manual states this limit. A recorder keeps those frames as partial bytes. */
     @Test
-    @ExpectedFailure("while a stream pauses after a full packet, a cut loses the frames of the other streams")
-    void cutLosesOneFrameBesideStreamThatPausesAfterFullPacket() {
+    void pauseAfterFullPacketDelaysBoundariesOfOtherStreams() {
         scanStreamStart();
+        long pauseOffset = stream.getOffset();
         scanFrame(PREVIEW_PID, FULL_PAYLOAD_BYTES);
         scanVideoFrames();
+        assertThat(stream.getBoundary()).isEqualTo(pauseOffset);
+        assertThat(input.endInput().spans.getLast()).isEqualTo(new Span(Span.Kind.PARTIAL, pauseOffset, stream.getOffset()));
 
+        input = new ScannedInput();
+        for (int frameCount = 10; frameCount < 256; frameCount++) {
+            scanFrame(VIDEO_PID, STUFFED_PAYLOAD_BYTES);
+        }
         assertThat(stream.getBoundary()).isEqualTo(stream.getOffset() - 2 * PACKET_BYTES);
     }
 
+    /** The manual states this limit: only a decoder could tell that the frame continues. */
     @Test
-    @ExpectedFailure("a stream's first stuffing inside a frame counts as the end of that frame if a pause follows")
-    void findsNoBoundaryInPauseAfterStuffingWithinFrame() {
+    void firstStuffingWithinFrameCountsAsItsEndIfPauseFollows() {
         scanStreamStart();
-        long expectedBoundary = stream.getOffset();
         scanFrame(VIDEO_PID, STUFFED_PAYLOAD_BYTES);
         scanNullPackets(600 << 10);
+        long expectedBoundary = stream.getOffset();
         scanPacket(VIDEO_PID, false, new byte[STUFFED_PAYLOAD_BYTES]);
 
         assertThat(stream.getBoundary()).isEqualTo(expectedBoundary);
@@ -172,7 +179,7 @@ class TransportStreamTest {
         "0x33, 0000010079112200000100813344, 00000100417788"
     })
     void repeatsHeadersOfOtherCodecs(int streamType, String headersHex, String frameHex) {
-        createProgramTables(VIDEO_PID, 1, streamType).forEach(stream::scanBytes);
+        createProgramTables(VIDEO_PID, 1, streamType).forEach(input::scanBytes);
         ByteString pesHeader = ByteString.fromHex("000001e000008080052100010001");
         for (int index = 0; index < 20; index++) {
             ByteString units = ByteString.fromHex((index == 0 ? headersHex : "") + frameHex + "ffffffff");
@@ -180,18 +187,43 @@ class TransportStreamTest {
         }
 
         assertThat(HexFormat.of()
-                        .formatHex(stream.entryPoints.getLast().header().toByteArray()))
+                        .formatHex(input.entryPoints.getLast().header().toByteArray()))
                 .contains(headersHex);
     }
 
     @Test
+    void repeatsParameterSetsOfH264() throws Exception {
+        byte[] clip = Clips.encodeClip(3, Clips.H264_AND_AAC + MPEG_TS);
+        for (int index = 20 * PACKET_BYTES; index + 5 < clip.length; index++) {
+            int code = clip[index + 4] & 0x9F;
+            if (ByteBuffer.wrap(clip).getInt(index) == 1 && (code == 7 || code == 8)) {
+                // An unspecified NAL unit type, which decoders ignore.
+                clip[index + 4] = 30;
+            }
+        }
+        assertSplitsDecode(clip);
+    }
+
+    @Test
+    void splitsBesideSlowSecondVideoStream() throws Exception {
+        byte[] clip = Clips.encodeClip(
+                6, " -map 0:v -map 0:v -c:v libx264 -preset ultrafast -tune zerolatency -g:v:0 26 -g:v:1 1 -r:v:1 1" + MPEG_TS);
+
+        List<byte[]> files = ScannedInput.scanAll(clip).splitAtEntryPoints();
+
+        assertThat(files).hasSizeGreaterThanOrEqualTo(5);
+        assertThat(new ClipPlayers(directory).decodeAllStrictly(files).stream().distinct())
+                .containsExactlyElementsOf(decodeFrames(clip));
+    }
+
+    @Test
     void repeatsVideoObjectLayerHeaderOfMpeg4() throws Exception {
-        assertSplitsDecode(Clips.encodeClip(3, " -an -c:v mpeg4 -g 25 -strict very" + MPEG_TS));
+        assertSplitsDecode(Clips.encodeClip(3, " -an -c:v mpeg4 -g 25 -flags +cgop -sc_threshold 1000000000 -strict very" + MPEG_TS));
     }
 
     @Test
     void repeatsSequenceHeaderOfMpeg2() throws Exception {
-        byte[] clip = Clips.encodeClip(3, " -an -c:v mpeg2video -g 25" + MPEG_TS);
+        byte[] clip = Clips.encodeClip(3, " -an -c:v mpeg2video -g 25 -flags +cgop -sc_threshold 1000000000" + MPEG_TS);
         for (int index = 20 * PACKET_BYTES; index + 5 < clip.length; index++) {
             if (ByteBuffer.wrap(clip).getInt(index) == 0x1B3) {
                 // Moves the group header over the 22 bytes of the sequence header and extension, and pads with zeros.
@@ -205,32 +237,25 @@ class TransportStreamTest {
     @ParameterizedTest
     @ValueSource(strings = {"libx264", "mpeg2video"})
     void repeatsNoParameterSetOfPreviousCodec(String previousCodec) throws Exception {
-        stream.scanInPieces(Clips.encodeClip(1, " -an -c:v " + previousCodec + MPEG_TS), 1000);
         byte[] clip = Clips.encodeClip(3, " -an -c:v mpeg1video -g 25" + MPEG_TS);
-        stream.scanInPieces(clip, 1000);
-        var separateStream = new ScannedStream();
-        separateStream.scanInPieces(clip, 1000);
+        input.scanBytes(Clips.encodeClip(1, " -an -c:v " + previousCodec + MPEG_TS), clip).endInput();
 
-        assertThat(stream.entryPoints.getLast().header())
-                .isEqualTo(separateStream.entryPoints.getLast().header());
+        assertThat(input.entryPoints.getLast().header()).isEqualTo(ScannedInput.scanAll(clip).entryPoints.getLast().header());
     }
 
     private void assertSplitsDecode(byte[] clip) throws Exception {
-        stream.scanInPieces(clip, 1000);
-        var frames = new ArrayList<String>();
-        for (byte[] file : stream.splitAtEntryPoints()) {
-            frames.addAll(decodeFrames(file));
-        }
-        assertThat(stream.entryPoints).hasSize(2);
-        assertThat(frames).hasSize(75).isEqualTo(decodeFrames(clip));
+        List<byte[]> files = ScannedInput.scanAll(clip).splitAtEntryPoints();
+        assertThat(files).hasSize(3);
+        assertThat(new ClipPlayers(directory).decodeAllStrictly(files)).hasSize(75).isEqualTo(decodeFrames(clip));
     }
 
     private List<String> decodeFrames(byte[] clip) throws Exception {
-        return Clips.decodeFrames("-i " + Files.write(directory.resolve("clip"), clip));
+        return new ClipPlayers(directory).decodeStrictly(clip);
     }
 
     private void scanStreamStart() {
         stream.scanBytes(createTablePacket());
+        input.scanBytes(createTablePacket());
         scanVideoFrames();
     }
 
@@ -255,7 +280,7 @@ class TransportStreamTest {
 
     private void scanNullPackets(int byteCount) {
         for (int offset = 0; offset < byteCount; offset += PACKET_BYTES) {
-            scanPacket(TransportPacket.NULL_PID, false, new byte[FULL_PAYLOAD_BYTES]);
+            scanPacket(NULL_PID, false, new byte[FULL_PAYLOAD_BYTES]);
         }
     }
 
@@ -263,5 +288,6 @@ class TransportStreamTest {
         byte[] packet = createPacket(pid, isUnitStart, payload);
         packet[3] |= (byte) (countersByPid[pid]++ % 16);
         stream.scanBytes(packet);
+        input.scanBytes(packet);
     }
 }

@@ -5,7 +5,7 @@ import static io.leasefs.media.BoundaryScanner.MAX_TAIL_BYTES;
 import io.leasefs.client.LeaseFsOutputStream;
 import io.leasefs.client.runtime.Failures;
 import io.leasefs.media.BoundaryScanner;
-import io.leasefs.media.ContainerFormat;
+import io.leasefs.media.scan.ContainerFormat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;

@@ -1,9 +1,6 @@
 package io.leasefs.gateway.upload;
 
-import com.google.protobuf.ByteString;
-import io.leasefs.media.BoundaryScanner;
-import io.leasefs.media.EntryPoint;
-import io.leasefs.media.SplitListener;
+import io.leasefs.media.FrameCounter;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.function.IntConsumer;
@@ -14,12 +11,12 @@ import org.jspecify.annotations.Nullable;
  * upload that is reset then continues in a new file with that key frame. After a reset at another time, the new file
  * starts with frames that cannot be decoded.
  */
-final class KeyFramePredictor implements SplitListener, AutoCloseable {
+final class KeyFramePredictor implements AutoCloseable {
     /** An encoder that interleaves long audio frames sends several video frames within this time. */
     private static final long MAX_BURST_GAP_NANOS = Duration.ofMillis(5).toNanos();
 
     private final IntConsumer predictionCounter;
-    private @Nullable BoundaryScanner scanner;
+    private @Nullable FrameCounter frameCounter;
     private long frameCountAtKeyFrame = -1;
     private long keyFrameInterval;
     private long frameCountAtPredictedKeyFrame;
@@ -36,16 +33,16 @@ final class KeyFramePredictor implements SplitListener, AutoCloseable {
 
     /** Returns true once before each key frame, at the last safe time for a reset. The first call may be anywhere in the stream. */
     boolean scanBytes(ByteBuffer bytes, long nowNanos) {
-        if (scanner == null) {
-            scanner = new BoundaryScanner(this);
+        if (frameCounter == null) {
+            frameCounter = new FrameCounter(this::addKeyFrame);
         }
         if (nowNanos - lastScanNanos > MAX_BURST_GAP_NANOS) {
-            frameCountAtBurstStart = scanner.getFrameCount();
+            frameCountAtBurstStart = frameCounter.getFrameCount();
         }
         lastScanNanos = nowNanos;
-        scanner.scanBytes(bytes);
-        maxBurstFrameCount = Math.max(maxBurstFrameCount, scanner.getFrameCount() - frameCountAtBurstStart);
-        long framesBeforeKeyFrame = frameCountAtKeyFrame + keyFrameInterval - scanner.getFrameCount() - 1;
+        frameCounter.scanBytes(bytes);
+        maxBurstFrameCount = Math.max(maxBurstFrameCount, frameCounter.getFrameCount() - frameCountAtBurstStart);
+        long framesBeforeKeyFrame = frameCountAtKeyFrame + keyFrameInterval - frameCounter.getFrameCount() - 1;
         // The rest of this burst is in flight. Behind a proxy, the sender's next write succeeds too, and is lost.
         boolean wasKeyFrameNear = isKeyFrameNear;
         isKeyFrameNear = keyFrameInterval > 0
@@ -60,13 +57,10 @@ final class KeyFramePredictor implements SplitListener, AutoCloseable {
 
     /** Returns whether the key frame that {@link #scanBytes} has last announced has not started yet. */
     boolean isPredictedKeyFramePending() {
-        return scanner != null && scanner.getFrameCount() < frameCountAtPredictedKeyFrame;
+        return frameCounter != null && frameCounter.getFrameCount() < frameCountAtPredictedKeyFrame;
     }
 
-    /** Is called when the frame after a key frame starts, before that frame is counted. */
-    @Override
-    public void addEntryPoint(EntryPoint entryPoint) {
-        long frameCount = scanner == null ? 0 : scanner.getFrameCount();
+    private void addKeyFrame(long frameCount) {
         if (frameCountAtKeyFrame >= 0 && frameCount > frameCountAtKeyFrame + 1) {
             if (keyFrameInterval == 0) {
                 predictionCounter.accept(1);
@@ -77,9 +71,6 @@ final class KeyFramePredictor implements SplitListener, AutoCloseable {
         previousMaxBurstFrameCount = maxBurstFrameCount;
         maxBurstFrameCount = 1;
     }
-
-    @Override
-    public void replaceBytes(long offset, ByteString replacement) {}
 
     @Override
     public void close() {

@@ -2,20 +2,25 @@ package io.leasefs.verification.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
+import com.google.common.primitives.Bytes;
 import io.leasefs.media.BoundaryScanner;
-import io.leasefs.media.ContainerFormat;
-import io.leasefs.media.EntryPoint;
-import io.leasefs.media.SplitListener;
+import io.leasefs.media.ScannedInput;
 import io.leasefs.media.SyntheticContainers;
+import io.leasefs.media.scan.InputFormat;
+import io.leasefs.media.scan.ScanPosition;
+import io.leasefs.media.scan.Span;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Builds a valid container, may mutate its headers, and scans it in pieces of any size. */
+/**
+ * Builds a valid container, may mutate its headers or restart it at any offset, and scans it in pieces of any size. {@link ScannedInput}
+ * asserts that each byte is classified exactly once.
+ */
 final class ContainerFuzzer {
     private static final int MAX_UNIT_COUNT = 16;
     private static final int MAX_MUTATION_COUNT = 6;
@@ -30,7 +35,7 @@ final class ContainerFuzzer {
     }
 
     static void runTransportStream(FuzzInput input) {
-        var fuzzer = new ContainerFuzzer(SyntheticContainers.createTablePacket());
+        var fuzzer = new ContainerFuzzer(Bytes.concat(SyntheticContainers.createProgramTables(256, 3, 0x21).toArray(byte[][]::new)));
         for (int count = input.readIndex(MAX_UNIT_COUNT); count > 0; count--) {
             fuzzer.addUnit(SyntheticContainers.createPesPackets(
                     256 + input.readIndex(3), 1 + input.readIndex(1200), input.readChance(2)));
@@ -42,6 +47,15 @@ final class ContainerFuzzer {
         var fuzzer = new ContainerFuzzer(SyntheticContainers.createMp4Header());
         for (int count = input.readIndex(MAX_UNIT_COUNT); count > 0; count--) {
             fuzzer.addUnit(List.of(SyntheticContainers.createFragment(input.readBytes(input.readIndex(16)))));
+        }
+        fuzzer.scanStream(input);
+    }
+
+    static void runMatroska(FuzzInput input) {
+        var fuzzer = new ContainerFuzzer(SyntheticContainers.createMatroskaHeader());
+        for (int count = input.readIndex(MAX_UNIT_COUNT); count > 0; count--) {
+            fuzzer.addUnit(List.of(SyntheticContainers.createCluster(
+                    input.readChance(2), !input.readChance(3), input.readBytes(input.readIndex(16)))));
         }
         fuzzer.scanStream(input);
     }
@@ -63,41 +77,56 @@ final class ContainerFuzzer {
             int partOffset = input.readElement(partOffsets);
             input.mutateBytes(bytes, partOffset, Math.min(bytes.length, partOffset + MUTATED_PREFIX_BYTES));
         }
-        var scanner = new BoundaryScanner(new CheckingListener(bytes.length));
-        long unstructuredEndOffset = 0;
-        for (int offset = 0; offset < bytes.length; ) {
-            int byteCount = Math.min(bytes.length - offset, 256 - input.readIndex(256));
-            long previousBoundary = scanner.getBoundary();
-            scanner.scanBytes(ByteBuffer.wrap(bytes, offset, byteCount));
-            long boundary = scanner.getBoundary();
-            if (boundary != previousBoundary) {
-                assertThat(boundary)
-                        .isBetween(
-                                Math.max(previousBoundary, offset - BoundaryScanner.MAX_LOOKAHEAD_BYTES),
-                                (long) offset + byteCount);
-            }
-            if (scanner.getFormat() == ContainerFormat.UNSTRUCTURED) {
-                unstructuredEndOffset = boundary;
-            }
-            if (mutationCount == 0) {
-                assertThat(validBoundaries).contains(boundary);
-            }
-            offset += byteCount;
+        boolean isRestarted = input.readChance(4);
+        if (isRestarted) {
+            bytes = Bytes.concat(Arrays.copyOf(bytes, input.readIndex(bytes.length)), input.readBytes(input.readIndex(4)), bytes);
         }
-        var unsplitScanner = new BoundaryScanner(new CheckingListener(bytes.length));
-        unsplitScanner.scanBytes(ByteBuffer.wrap(bytes));
-        assertThat(scanner.getBoundary()).isEqualTo(Math.max(unstructuredEndOffset, unsplitScanner.getBoundary()));
+        boolean isIntact = mutationCount == 0 && !isRestarted;
+        checkBoundaries(input, bytes, isIntact);
+        checkClassification(input, bytes, isIntact);
     }
 
-    private record CheckingListener(long streamBytes) implements SplitListener {
-        @Override
-        public void addEntryPoint(EntryPoint entryPoint) {
-            assertThat(entryPoint.offset()).isBetween(0L, streamBytes);
+    private void checkBoundaries(FuzzInput input, byte[] bytes, boolean isIntact) {
+        var scanner = new BoundaryScanner();
+        for (int offset = 0; offset < bytes.length; ) {
+            int byteCount = readPieceBytes(input, bytes.length - offset);
+            long previousBoundary = scanner.getBoundary();
+            long settledOffset = scanner.getSettledOffset();
+            scanner.scanBytes(ByteBuffer.wrap(bytes, offset, byteCount));
+            offset += byteCount;
+            if (scanner.getBoundary() != previousBoundary) {
+                assertThat(scanner.getBoundary()).isBetween(settledOffset, (long) offset);
+            }
+            if (isIntact) {
+                assertThat(validBoundaries).contains(scanner.getBoundary());
+            }
         }
+    }
 
-        @Override
-        public void replaceBytes(long offset, ByteString replacement) {
-            assertThat(offset + replacement.size()).isLessThanOrEqualTo(streamBytes);
+    private void checkClassification(FuzzInput input, byte[] bytes, boolean isIntact) {
+        var splitInput = new ScannedInput();
+        var flushedInput = new ScannedInput();
+        ScanPosition position = splitInput.scanner.getPosition();
+        for (int offset = 0; offset < bytes.length; ) {
+            byte[] piece = Arrays.copyOfRange(bytes, offset, offset + readPieceBytes(input, bytes.length - offset));
+            position = offset <= bytes.length / 2 ? splitInput.scanner.getPosition() : position;
+            splitInput.scanBytes(piece);
+            flushedInput.scanBytes(piece).scanner.forceBoundary();
+            offset += piece.length;
         }
+        splitInput.endInput().assertSameEvents(ScannedInput.scanAll(bytes));
+        flushedInput.endInput();
+        new ScannedInput(InputFormat.AUTO, position)
+                .scanBytes(Arrays.copyOfRange(bytes, (int) position.offset(), bytes.length))
+                .endInput();
+        if (isIntact) {
+            assertThat(splitInput.spans)
+                    .filteredOn(span -> span.kind() == Span.Kind.UNIT)
+                    .allMatch(span -> validBoundaries.contains(span.endOffset()));
+        }
+    }
+
+    private static int readPieceBytes(FuzzInput input, int remainingBytes) {
+        return Math.min(remainingBytes, 256 - input.readIndex(256));
     }
 }

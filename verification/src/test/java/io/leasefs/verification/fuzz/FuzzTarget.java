@@ -23,6 +23,7 @@ public enum FuzzTarget {
     FRAMES(TransportFuzzer::runInput, 500),
     MPEG_TS(ContainerFuzzer::runTransportStream, 2000),
     FRAGMENTED_MP4(ContainerFuzzer::runFragmentedMp4, 2000),
+    MATROSKA(ContainerFuzzer::runMatroska, 2000),
     PATHS(ValueFuzzer::runPath, 2000),
     SETTINGS(ValueFuzzer::runSettings, 1000);
 

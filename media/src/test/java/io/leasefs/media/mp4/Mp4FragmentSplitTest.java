@@ -1,4 +1,4 @@
-package io.leasefs.media;
+package io.leasefs.media.mp4;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -27,11 +27,11 @@ class Mp4FragmentSplitTest {
                         + " -f mp4 -movflags empty_moov+default_base_moof -frag_duration 750000 -frag_interleave "
                         + samplesPerRun);
         int fragmentOffset = Clips.findFragment(clip, 1);
-        Mp4Movie movie = Mp4Movie.parseMovie(copyBox(clip, ByteBuffer.wrap(clip).getInt(0)), true);
+        Mp4Movie movie = Mp4Movie.parseMovie(copyBox(clip, ByteBuffer.wrap(clip).getInt(0)));
         Mp4Box box = copyBox(clip, fragmentOffset);
 
         Mp4FragmentSplit split = requireNonNull(
-                Mp4FragmentSplit.splitFragment(box, new Mp4Fragment(box, fragmentOffset, movie, true), true),
+                Mp4FragmentSplit.splitFragment(box, new Mp4Fragment(box, fragmentOffset, movie), 1),
                 "the fragment was not divided");
 
         ByteString source = ByteString.copyFrom(clip, 0, Clips.findFragment(clip, 2));
