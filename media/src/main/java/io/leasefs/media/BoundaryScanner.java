@@ -91,7 +91,8 @@ public final class BoundaryScanner {
     /** Returns whether the scanned bytes end inside a packet or fragment, where no complete stream can end. */
     public boolean isTruncated() {
         ContainerParser containerParser = parser.getSynchronizedParser();
-        return containerParser != null && containerParser.isTruncated(parser.getPendingBytes().remaining());
+        return containerParser != null
+                && containerParser.isTruncated(parser.getPendingBytes().remaining());
     }
 
     /** Returns whether the scanned bytes are MPEG-TS whose last frames lack a sign of their end. A complete stream can lack it too. */

@@ -137,7 +137,8 @@ final class SignatureMatcher {
             return firstIndex;
         }
         for (int index = firstIndex; index < limit - MAX_SYNC_DISTANCE; index++) {
-            int kinds = KINDS_BY_FIRST_BYTE[window[index] & 0xFF] & KINDS_BY_FIFTH_BYTE[window[index + MAX_SYNC_DISTANCE] & 0xFF];
+            int kinds = KINDS_BY_FIRST_BYTE[window[index] & 0xFF]
+                    & KINDS_BY_FIFTH_BYTE[window[index + MAX_SYNC_DISTANCE] & 0xFF];
             if (kinds != 0 && mayMatch(kinds, window, index, isInContainer)) {
                 return index;
             }

@@ -52,7 +52,8 @@ class CutClipTest {
                 3, " -map 0:a -map 0:v" + H264_AND_AAC + " -f mp4 -movflags frag_keyframe+delay_moov+separate_moof");
         stream.scanInPieces(clip, 11);
 
-        assertThat(stream.boundaries).startsWith((long) Clips.findFragment(clip, 2), (long) Clips.findFragment(clip, 3));
+        assertThat(stream.boundaries)
+                .startsWith((long) Clips.findFragment(clip, 2), (long) Clips.findFragment(clip, 3));
     }
 
     @Test
@@ -72,7 +73,8 @@ class CutClipTest {
     /** Browsers and GStreamer write clusters whose size is unknown, and that may span several key frames. */
     @Test
     void findsBlocksInClustersOfUnknownSize() throws Exception {
-        byte[] clip = Clips.encodeClip(3, " -c:v libvpx-vp9 -deadline realtime -cpu-used 8 -g 25 -c:a libopus -f webm -live 1");
+        byte[] clip = Clips.encodeClip(
+                3, " -c:v libvpx-vp9 -deadline realtime -cpu-used 8 -g 25 -c:a libopus -f webm -live 1");
         List<String> allFrames = new ClipPlayers(directory).decodeStrictly(clip);
         byte[] clusterId = ByteString.fromHex("1f43b675").toByteArray();
         for (int index = 0; index + 12 < clip.length; index++) {
@@ -101,7 +103,9 @@ class CutClipTest {
             stream.boundaries.clear();
             stream.scanInPieces(Arrays.copyOfRange(clip, 6 * PACKET_BYTES, clip.length), 100);
 
-            assertThat(stream.boundaries).hasSizeGreaterThan(45).allMatch(boundary -> frameEnds.contains(boundary - startOffset));
+            assertThat(stream.boundaries)
+                    .hasSizeGreaterThan(45)
+                    .allMatch(boundary -> frameEnds.contains(boundary - startOffset));
         }
     }
 
@@ -192,9 +196,12 @@ class CutClipTest {
     }
 
     private void assertCutsDecode(List<String> allFrames, byte[] clip) throws Exception {
-        for (int index = 0; index < stream.boundaries.size(); index += Math.ceilDiv(stream.boundaries.size(), CUT_COUNT)) {
+        for (int index = 0;
+                index < stream.boundaries.size();
+                index += Math.ceilDiv(stream.boundaries.size(), CUT_COUNT)) {
             List<String> frames = new ClipPlayers(directory)
-                    .decodeStrictly(Arrays.copyOf(clip, stream.boundaries.get(index).intValue()));
+                    .decodeStrictly(
+                            Arrays.copyOf(clip, stream.boundaries.get(index).intValue()));
             assertThat(frames).isSubsetOf(allFrames);
             assertThat(frames.isEmpty() && index > 2).isFalse();
         }
@@ -223,5 +230,4 @@ class CutClipTest {
         new Random(seed).nextBytes(garbage);
         return garbage;
     }
-
 }

@@ -5,18 +5,18 @@ import static io.leasefs.testkit.Clips.H264_AND_AAC;
 import static io.leasefs.testkit.Clips.MPEG_TS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leasefs.testkit.Clips;
 import io.leasefs.media.scan.EntryPoint;
 import io.leasefs.media.scan.InputFormat;
 import io.leasefs.media.scan.Span.Kind;
+import io.leasefs.testkit.Clips;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -105,14 +105,16 @@ class ProgramChangeTest {
         int joinOffset = Clips.findVideoFrames(clip).get(30);
         for (int offset : findProgramMaps(clip)) {
             if (offset < joinOffset) {
-                System.arraycopy(videoClip, findProgramMaps(videoClip).getFirst() + 4, clip, offset + 4, PACKET_BYTES - 4);
+                System.arraycopy(
+                        videoClip, findProgramMaps(videoClip).getFirst() + 4, clip, offset + 4, PACKET_BYTES - 4);
             }
         }
 
         input.scanBytes(clip).endInput();
 
         assertThat(input.getRunKinds()).containsExactly(Kind.HEADER, Kind.UNIT);
-        assertThat(input.getRequiredOffsets()).containsExactly(0L, (long) Clips.findVideoFrames(clip).get(50));
+        assertThat(input.getRequiredOffsets())
+                .containsExactly(0L, (long) Clips.findVideoFrames(clip).get(50));
     }
 
     @Test
@@ -151,7 +153,8 @@ class ProgramChangeTest {
 
     @Test
     void requiresNoSplitIfTablesStay() throws Exception {
-        input.scanBytes(Clips.encodeClip(2, VIDEO_AND_AUDIO), Clips.encodeClip(3, VIDEO_AND_AUDIO)).endInput();
+        input.scanBytes(Clips.encodeClip(2, VIDEO_AND_AUDIO), Clips.encodeClip(3, VIDEO_AND_AUDIO))
+                .endInput();
 
         assertThat(input.getRequiredOffsets()).containsExactly(0L);
         assertThat(input.entryPoints).hasSize(5);
@@ -181,10 +184,15 @@ class ProgramChangeTest {
         input.scanBytes(clip).endInput();
 
         assertThat(input.getRequiredOffsets().getLast()).isEqualTo(startOffset);
-        assertThat(input.entryPoints.stream().map(entryPoint -> entryPoint.offset() - startOffset).filter(offset -> offset >= 0))
+        assertThat(input.entryPoints.stream()
+                        .map(entryPoint -> entryPoint.offset() - startOffset)
+                        .filter(offset -> offset >= 0))
                 .hasSizeGreaterThan(1)
-                .containsExactlyElementsOf(ScannedInput.scanAll(clip).entryPoints.stream().map(EntryPoint::offset).toList());
-        Path file = Files.write(directory.resolve("file"), input.splitInput(_ -> false).getLast());
+                .containsExactlyElementsOf(ScannedInput.scanAll(clip).entryPoints.stream()
+                        .map(EntryPoint::offset)
+                        .toList());
+        Path file = Files.write(
+                directory.resolve("file"), input.splitInput(_ -> false).getLast());
         assertThat(Clips.decodeFrames("-i " + file + " -map 0"))
                 .isEqualTo(Clips.decodeFrames("-i " + Files.write(file, clip) + " -map 0"));
     }

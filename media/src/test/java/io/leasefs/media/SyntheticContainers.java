@@ -56,7 +56,9 @@ public final class SyntheticContainers {
                 crc = crc << 1 ^ (crc < 0 ? 0x04C11DB7 : 0);
             }
         }
-        return ByteBuffer.wrap(payload).putInt(payload.length - Integer.BYTES, crc).array();
+        return ByteBuffer.wrap(payload)
+                .putInt(payload.length - Integer.BYTES, crc)
+                .array();
     }
 
     private static List<byte[]> splitIntoPackets(int pid, byte[] pes) {
@@ -106,13 +108,15 @@ public final class SyntheticContainers {
 
     /** Returns a header with one track of VP8. */
     public static byte[] createMatroskaHeader() {
-        return HexFormat.of().parseHex("1a45dfa3874282847765626d" + "18538067ff" + "1654ae6b8fae8dd781018381018685565f565038");
+        return HexFormat.of()
+                .parseHex("1a45dfa3874282847765626d" + "18538067ff" + "1654ae6b8fae8dd781018381018685565f565038");
     }
 
     /** Returns a cluster with one block of at most 100 bytes. */
     public static byte[] createCluster(boolean isSized, boolean isKeyFrame, byte[] frame) {
         int blockBytes = 4 + frame.length;
-        String header = "1f43b675%02xe78100a3%02x810000%02x".formatted(isSized ? 0x85 + blockBytes : 0xFF, 0x80 + blockBytes, isKeyFrame ? 0x80 : 0);
+        String header = "1f43b675%02xe78100a3%02x810000%02x"
+                .formatted(isSized ? 0x85 + blockBytes : 0xFF, 0x80 + blockBytes, isKeyFrame ? 0x80 : 0);
         return Bytes.concat(HexFormat.of().parseHex(header), frame);
     }
 

@@ -9,8 +9,8 @@ import static io.leasefs.testkit.Clips.MPEG_TS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.leasefs.testkit.Clips;
 import io.leasefs.media.scan.Span;
+import io.leasefs.testkit.Clips;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -131,7 +131,8 @@ class TransportStreamTest {
         scanFrame(PREVIEW_PID, FULL_PAYLOAD_BYTES);
         scanVideoFrames();
         assertThat(stream.getBoundary()).isEqualTo(pauseOffset);
-        assertThat(input.endInput().spans.getLast()).isEqualTo(new Span(Span.Kind.PARTIAL, pauseOffset, stream.getOffset()));
+        assertThat(input.endInput().spans.getLast())
+                .isEqualTo(new Span(Span.Kind.PARTIAL, pauseOffset, stream.getOffset()));
 
         input = new ScannedInput();
         for (int frameCount = 10; frameCount < 256; frameCount++) {
@@ -186,8 +187,7 @@ class TransportStreamTest {
             scanPacket(VIDEO_PID, true, pesHeader.concat(units).toByteArray());
         }
 
-        assertThat(HexFormat.of()
-                        .formatHex(input.entryPoints.getLast().header().toByteArray()))
+        assertThat(HexFormat.of().formatHex(input.entryPoints.getLast().header().toByteArray()))
                 .contains(headersHex);
     }
 
@@ -207,7 +207,9 @@ class TransportStreamTest {
     @Test
     void splitsBesideSlowSecondVideoStream() throws Exception {
         byte[] clip = Clips.encodeClip(
-                6, " -map 0:v -map 0:v -c:v libx264 -preset ultrafast -tune zerolatency -g:v:0 26 -g:v:1 1 -r:v:1 1" + MPEG_TS);
+                6,
+                " -map 0:v -map 0:v -c:v libx264 -preset ultrafast -tune zerolatency -g:v:0 26 -g:v:1 1 -r:v:1 1"
+                        + MPEG_TS);
 
         List<byte[]> files = ScannedInput.scanAll(clip).splitAtEntryPoints();
 
@@ -218,7 +220,8 @@ class TransportStreamTest {
 
     @Test
     void repeatsVideoObjectLayerHeaderOfMpeg4() throws Exception {
-        assertSplitsDecode(Clips.encodeClip(3, " -an -c:v mpeg4 -g 25 -flags +cgop -sc_threshold 1000000000 -strict very" + MPEG_TS));
+        assertSplitsDecode(Clips.encodeClip(
+                3, " -an -c:v mpeg4 -g 25 -flags +cgop -sc_threshold 1000000000 -strict very" + MPEG_TS));
     }
 
     @Test
@@ -238,15 +241,19 @@ class TransportStreamTest {
     @ValueSource(strings = {"libx264", "mpeg2video"})
     void repeatsNoParameterSetOfPreviousCodec(String previousCodec) throws Exception {
         byte[] clip = Clips.encodeClip(3, " -an -c:v mpeg1video -g 25" + MPEG_TS);
-        input.scanBytes(Clips.encodeClip(1, " -an -c:v " + previousCodec + MPEG_TS), clip).endInput();
+        input.scanBytes(Clips.encodeClip(1, " -an -c:v " + previousCodec + MPEG_TS), clip)
+                .endInput();
 
-        assertThat(input.entryPoints.getLast().header()).isEqualTo(ScannedInput.scanAll(clip).entryPoints.getLast().header());
+        assertThat(input.entryPoints.getLast().header())
+                .isEqualTo(ScannedInput.scanAll(clip).entryPoints.getLast().header());
     }
 
     private void assertSplitsDecode(byte[] clip) throws Exception {
         List<byte[]> files = ScannedInput.scanAll(clip).splitAtEntryPoints();
         assertThat(files).hasSize(3);
-        assertThat(new ClipPlayers(directory).decodeAllStrictly(files)).hasSize(75).isEqualTo(decodeFrames(clip));
+        assertThat(new ClipPlayers(directory).decodeAllStrictly(files))
+                .hasSize(75)
+                .isEqualTo(decodeFrames(clip));
     }
 
     private List<String> decodeFrames(byte[] clip) throws Exception {

@@ -35,7 +35,8 @@ final class ContainerFuzzer {
     }
 
     static void runTransportStream(FuzzInput input) {
-        var fuzzer = new ContainerFuzzer(Bytes.concat(SyntheticContainers.createProgramTables(256, 3, 0x21).toArray(byte[][]::new)));
+        var fuzzer = new ContainerFuzzer(Bytes.concat(
+                SyntheticContainers.createProgramTables(256, 3, 0x21).toArray(byte[][]::new)));
         for (int count = input.readIndex(MAX_UNIT_COUNT); count > 0; count--) {
             fuzzer.addUnit(SyntheticContainers.createPesPackets(
                     256 + input.readIndex(3), 1 + input.readIndex(1200), input.readChance(2)));
@@ -79,7 +80,8 @@ final class ContainerFuzzer {
         }
         boolean isRestarted = input.readChance(4);
         if (isRestarted) {
-            bytes = Bytes.concat(Arrays.copyOf(bytes, input.readIndex(bytes.length)), input.readBytes(input.readIndex(4)), bytes);
+            bytes = Bytes.concat(
+                    Arrays.copyOf(bytes, input.readIndex(bytes.length)), input.readBytes(input.readIndex(4)), bytes);
         }
         boolean isIntact = mutationCount == 0 && !isRestarted;
         checkBoundaries(input, bytes, isIntact);
