@@ -128,9 +128,13 @@ public final class Main {
 
     /** Returns the exit status. */
     static int runCommand(String... arguments) {
+        return CommandLines.executeCommand(createCommandLine(arguments), arguments);
+    }
+
+    static CommandLine createCommandLine(String... arguments) {
         var commandLine = new CommandLine(new Main());
         selectSubcommands(arguments).forEach(commandLine::addSubcommand);
-        return CommandLines.executeCommand(commandLine, arguments);
+        return commandLine;
     }
 
     /** Picocli reflects on every subcommand that is added, so a command line that starts with one gets only it. */
