@@ -23,7 +23,9 @@ class CommandReferenceTest {
     void pageIsCurrent() throws IOException {
         GeneratedPages.assertPageIsCurrent(
                 "reference/commands.md",
-                listLeafCommands(Main.createCommandLine()).map(CommandReferenceTest::formatCommand).collect(joining("", INTRODUCTION, "")));
+                listLeafCommands(Main.createCommandLine())
+                        .map(CommandReferenceTest::formatCommand)
+                        .collect(joining("", INTRODUCTION, "")));
     }
 
     private static Stream<CommandSpec> listLeafCommands(CommandLine command) {
@@ -37,10 +39,11 @@ class CommandReferenceTest {
                 .filter(argument -> !argument.hidden() && !argument.inherited())
                 .map(argument -> "- `%s`: %s\n".formatted(formatSyntax(argument), formatText(argument.description())))
                 .collect(joining());
-        return "\n## %s\n\n%s\n%s".formatted(
-                command.qualifiedName().replaceFirst("leasefs ", ""),
-                formatText(command.usageMessage().description()),
-                arguments.isEmpty() ? "" : "\n" + arguments);
+        return "\n## %s\n\n%s\n%s"
+                .formatted(
+                        command.qualifiedName().replaceFirst("leasefs ", ""),
+                        formatText(command.usageMessage().description()),
+                        arguments.isEmpty() ? "" : "\n" + arguments);
     }
 
     private static String formatSyntax(ArgSpec argument) {

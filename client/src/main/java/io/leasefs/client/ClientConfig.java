@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.leasefs.protocol.config.Addresses;
 import io.leasefs.protocol.config.ConfigException;
 import io.leasefs.protocol.config.PropertiesFile;
+import io.leasefs.protocol.config.Setting;
 import io.leasefs.protocol.credentials.ClientCredentials;
 import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.transport.SocketNetwork;
@@ -44,19 +45,50 @@ public record ClientConfig(
     private static final String READ_AHEAD_SIZE = "read.ahead.size";
     private static final String IO_THREADS = "io.threads";
 
+    private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(60);
+    private static final long DEFAULT_STREAM_BUFFER_BYTES = 32 << 20;
+    private static final long DEFAULT_READ_AHEAD_BYTES = 32 << 20;
+
+    /** The files of nodes have these too. */
+    public static final List<Setting> CLUSTER_SETTINGS = List.of(
+            Setting.createRequired(CLUSTER_ID, "a name that is stored on every disk and checked in every handshake"),
+            Setting.createRequired(METADATA_ADDRESSES, "the `host:port` of each metadata server"));
+
+    public static final List<Setting> CREDENTIAL_SETTINGS = List.of(
+            Setting.createOptional(ClientCredentials.TOKEN, "the [token](security.md#tokens)"),
+            Setting.createOptional(ClientCredentials.TOKEN_FILE, "the file that holds the token, in place of `token`"),
+            new Setting(ClientCredentials.TLS_CA_FILE, "plaintext, on loopback only", "the cluster's `ca.crt`"));
+
+    /** A gateway's file has these too. */
+    public static final List<Setting> TUNING_SETTINGS = List.of(
+            Setting.createDuration(
+                    OPERATION_TIMEOUT, DEFAULT_TIMEOUT, "how long a namespace call, a close or a read retries"),
+            Setting.createDuration(
+                    FLUSH_TIMEOUT,
+                    DEFAULT_TIMEOUT,
+                    "how long a writer waits without an acknowledgement before its stream fails"),
+            Setting.createSize(
+                    STREAM_BUFFER_SIZE,
+                    DEFAULT_STREAM_BUFFER_BYTES,
+                    "buffer memory of one writer above which its writes wait"),
+            new Setting(
+                    CLIENT_BUFFER_SIZE,
+                    "`512MiB`, at most a quarter of the maximum heap",
+                    "buffer memory of all writers together, above which their writes wait. Read-ahead has a"
+                            + " separate limit of this size"),
+            Setting.createSize(
+                    READ_AHEAD_SIZE,
+                    DEFAULT_READ_AHEAD_BYTES,
+                    "the most that one sequential reader fetches ahead. It exceeds 8 MiB only at 20 to 420 MB/s,"
+                            + " the rates of a hard disk"),
+            new Setting(
+                    IO_THREADS,
+                    "the core count, at most 8",
+                    "event loops for streams, each with its own connections. Metadata calls have one more"));
+
     /** The keys of a configuration file. */
-    public static final List<String> KNOWN_KEYS = List.of(
-            CLUSTER_ID,
-            METADATA_ADDRESSES,
-            OPERATION_TIMEOUT,
-            FLUSH_TIMEOUT,
-            STREAM_BUFFER_SIZE,
-            CLIENT_BUFFER_SIZE,
-            READ_AHEAD_SIZE,
-            IO_THREADS,
-            ClientCredentials.TOKEN,
-            ClientCredentials.TOKEN_FILE,
-            ClientCredentials.TLS_CA_FILE);
+    public static final List<String> KNOWN_KEYS =
+            Setting.listKeys(CLUSTER_SETTINGS, CREDENTIAL_SETTINGS, TUNING_SETTINGS);
 
     private static final int MAX_IO_THREAD_COUNT = 256;
 
@@ -82,12 +114,12 @@ public record ClientConfig(
         return new ClientConfig(
                 clusterId,
                 metadataAddresses,
-                Duration.ofSeconds(60),
-                Duration.ofSeconds(60),
-                32 << 20,
+                DEFAULT_TIMEOUT,
+                DEFAULT_TIMEOUT,
+                DEFAULT_STREAM_BUFFER_BYTES,
                 // The JVM's limit on direct memory defaults to its maximum heap size.
                 Math.min(512 << 20, runtime.maxMemory() / 4),
-                32 << 20,
+                DEFAULT_READ_AHEAD_BYTES,
                 Math.min(8, runtime.availableProcessors()),
                 Token.NONE,
                 TransportSecurity.LOOPBACK_CLIENT);

@@ -2,18 +2,18 @@ package io.leasefs.gateway;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import io.leasefs.client.ClientConfig;
 import io.leasefs.http.HttpLimits;
 import io.leasefs.protocol.config.ConfigException;
 import io.leasefs.protocol.config.MonitoringAddress;
 import io.leasefs.protocol.config.PropertiesFile;
+import io.leasefs.protocol.config.Setting;
 import io.leasefs.protocol.config.Units;
-import io.leasefs.protocol.credentials.ClientCredentials;
 import io.leasefs.protocol.credentials.NodeCredentials;
 import io.leasefs.protocol.security.NodeRole;
 import java.time.Duration;
+import java.util.List;
 
 /**
  * The settings of a gateway, which include those of a client.
@@ -44,25 +44,64 @@ public record GatewayConfig(
     private static final String CORS_ALLOWED_ORIGINS = "cors.allowed.origins";
     private static final String S3_READ_PREFIX = "s3.read.prefix";
 
-    public static final ImmutableList<String> KNOWN_KEYS = ImmutableList.<String>builder()
-            // A gateway has no token of its own.
-            .addAll(ClientConfig.KNOWN_KEYS.stream()
-                    .filter(key -> !ClientCredentials.KEYS.contains(key))
-                    .iterator())
-            .add(NodeCredentials.DIRECTORY_KEY)
-            .add(MonitoringAddress.KEY)
-            .add(ADDRESS, FLUSH_INTERVAL, IDLE_TIMEOUT, MAX_REQUESTS, MAX_DOWNLOADS, SEND_BUFFER_SIZE, DRAIN_TIMEOUT)
-            .add(CORS_ALLOWED_ORIGINS, S3_READ_PREFIX)
-            .build();
-
     /** Covers a segment of 60 s that starts during the readiness notice, and ends at a key frame up to 10 s late. */
     public static final Duration DEFAULT_DRAIN_TIMEOUT = Duration.ofSeconds(75);
 
+    private static final Duration DEFAULT_FLUSH_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration DEFAULT_IDLE_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration MIN_DURATION = Duration.ofMillis(10);
     private static final int DEFAULT_MAX_REQUEST_COUNT = 5000;
     private static final int MAX_REQUEST_COUNT_LIMIT = 1_000_000;
     private static final long DEFAULT_SEND_BUFFER_BYTES = 192 << 10;
     private static final long MAX_SEND_BUFFER_BYTES = 1 << 30;
+
+    public static final List<Setting> SETTINGS = List.of(
+            Setting.createRequired(
+                    ADDRESS, "where it listens. Beyond loopback, its credentials must have a certificate"),
+            Setting.createOptional(
+                    CORS_ALLOWED_ORIGINS,
+                    "the [origins](../guides/browsers.md#other-origins) whose pages may read, separated by"
+                            + " commas"),
+            Setting.createDuration(FLUSH_INTERVAL, DEFAULT_FLUSH_INTERVAL, "the time between the flushes of an upload"),
+            Setting.createDuration(
+                    IDLE_TIMEOUT,
+                    DEFAULT_IDLE_TIMEOUT,
+                    "how long a peer may stall, or take for a request header. A follower may wait for data"
+                            + " without limit"),
+            Setting.createDuration(
+                    DRAIN_TIMEOUT,
+                    DEFAULT_DRAIN_TIMEOUT,
+                    "how long a gateway that stops waits for its uploads. Keep it 15 s above the longest"
+                            + " segment. A stop can take 10 s more. A backlog of chunked uploads or an outage of the"
+                            + " cluster [extends it](gateway.md#stop-a-gateway), and a service manager that kills the"
+                            + " gateway meanwhile loses that input"),
+            Setting.createValue(
+                    MAX_REQUESTS,
+                    DEFAULT_MAX_REQUEST_COUNT,
+                    "concurrent requests. As many idle connections are kept, and the oldest are closed beyond"
+                            + " that"),
+            new Setting(
+                    MAX_DOWNLOADS,
+                    "half of `max.requests`",
+                    "concurrent `GET` and `HEAD` requests, followers included. The rest is reserved for uploads"),
+            Setting.createValue(
+                    S3_READ_PREFIX,
+                    false,
+                    "whether an [S3 object](s3.md#operations) whose recovery waits ends at its proven length,"
+                            + " instead of waiting"),
+            Setting.createSize(
+                    SEND_BUFFER_SIZE,
+                    DEFAULT_SEND_BUFFER_BYTES,
+                    "a connection's `SO_SNDBUF`, which Linux doubles and limits by `net.core.wmem_max`. A"
+                            + " stalled download holds that much kernel memory, and a download sends at most that much per"
+                            + " round trip. `0` lets the kernel grow the buffer to 4 MiB"));
+
+    /** A gateway has no token of its own. */
+    public static final List<String> KNOWN_KEYS = Setting.listKeys(
+            ClientConfig.CLUSTER_SETTINGS,
+            ClientConfig.TUNING_SETTINGS,
+            List.of(NodeCredentials.DIRECTORY_SETTING, MonitoringAddress.SETTING),
+            SETTINGS);
 
     public static GatewayConfig readFrom(PropertiesFile file) throws ConfigException {
         int maxRequestCount = file.getInteger(MAX_REQUESTS, DEFAULT_MAX_REQUEST_COUNT);
@@ -83,9 +122,9 @@ public record GatewayConfig(
                 client.withTransportSecurity(credentials.getTransportSecurity()),
                 credentials,
                 file.getAddress(ADDRESS),
-                readDuration(file, FLUSH_INTERVAL, Duration.ofSeconds(1)),
-                new HttpLimits(readDuration(file, IDLE_TIMEOUT, Duration.ofSeconds(60)), maxRequestCount, (int)
-                        sendBufferBytes),
+                readDuration(file, FLUSH_INTERVAL, DEFAULT_FLUSH_INTERVAL),
+                new HttpLimits(
+                        readDuration(file, IDLE_TIMEOUT, DEFAULT_IDLE_TIMEOUT), maxRequestCount, (int) sendBufferBytes),
                 maxDownloadCount,
                 readDuration(file, DRAIN_TIMEOUT, DEFAULT_DRAIN_TIMEOUT),
                 new CorsPolicy(

@@ -2,11 +2,13 @@ package io.leasefs.cli.node;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import io.leasefs.chunkserver.ChunkServerConfig;
 import io.leasefs.chunkserver.ChunkServerSettings;
 import io.leasefs.chunkserver.store.CompactionMode;
 import io.leasefs.chunkserver.store.StoreType;
+import io.leasefs.client.ClientConfig;
 import io.leasefs.metadata.config.BackupSettings;
 import io.leasefs.metadata.config.MetadataNodeConfig;
 import io.leasefs.metadata.config.MetadataSettings;
@@ -14,6 +16,7 @@ import io.leasefs.metadata.config.TrashSettings;
 import io.leasefs.protocol.config.ConfigException;
 import io.leasefs.protocol.config.MonitoringAddress;
 import io.leasefs.protocol.config.PropertiesFile;
+import io.leasefs.protocol.config.Setting;
 import io.leasefs.protocol.credentials.ListenerConfig;
 import io.leasefs.protocol.credentials.NodeCredentials;
 import java.nio.file.Path;
@@ -46,39 +49,95 @@ public final class NodeConfigFiles {
     private static final String SCRUB_RATE = "scrub.rate";
     private static final String COPY_RATE = "copy.rate";
 
-    public static final List<String> METADATA_SERVER_KEYS = List.of(
-            CLUSTER_ID,
-            METADATA_ADDRESSES,
-            ADDRESS,
-            MonitoringAddress.KEY,
-            ListenerConfig.LISTEN_ADDRESS_KEY,
-            NodeCredentials.DIRECTORY_KEY,
-            DATA_DIRECTORY,
-            CHUNK_SIZE,
-            LEASE_TIMEOUT,
-            DEAD_SERVER_TIMEOUT,
-            PARTITION_HOLD_TIMEOUT,
-            TRASH_PERIOD,
-            TRASH_MAX_FILES,
-            IMAGE_THRESHOLD,
-            BACKUP_DIRECTORY,
-            BACKUP_INTERVAL,
-            BACKUP_DAYS);
-    public static final List<String> CHUNK_SERVER_KEYS = List.of(
-            CLUSTER_ID,
-            METADATA_ADDRESSES,
-            ADDRESS,
-            MonitoringAddress.KEY,
-            ListenerConfig.LISTEN_ADDRESS_KEY,
-            NodeCredentials.DIRECTORY_KEY,
-            NAME,
-            FAILURE_DOMAIN,
-            DATA_DIRECTORIES,
-            STORE,
-            COMPACTION,
-            SCRUB_PERIOD,
-            SCRUB_RATE,
-            COPY_RATE);
+    public static final List<Setting> STORAGE_NODE_SETTINGS = List.of(
+            NodeCredentials.DIRECTORY_SETTING,
+            MonitoringAddress.SETTING,
+            new Setting(
+                    ListenerConfig.LISTEN_ADDRESS_KEY,
+                    "`address`",
+                    "the `host:port` that a metadata server or chunk server binds, such as `0.0.0.0:7400`"));
+
+    public static final List<Setting> METADATA_SERVER_SETTINGS = List.of(
+            Setting.createRequired(ADDRESS, "this server, spelled as in `metadata.addresses`"),
+            Setting.createRequired(DATA_DIRECTORY, "holds the log and the images"),
+            Setting.createSize(
+                    CHUNK_SIZE,
+                    MetadataSettings.DEFAULT.chunkSizeBytes(),
+                    "the most bytes in a chunk, from `64KiB` to `1GiB`"),
+            Setting.createDuration(
+                    LEASE_TIMEOUT,
+                    MetadataSettings.DEFAULT.leaseTimeout(),
+                    "a silent writer's files are closed after this time. A failover [restarts the"
+                            + " count](guarantees.md#p6-a-safe-failover). A lower value applies to clients that connect"
+                            + " after the change"),
+            Setting.createDuration(
+                    DEAD_SERVER_TIMEOUT,
+                    MetadataSettings.DEFAULT.deadServerTimeout(),
+                    "a silent chunk server's chunks are re-replicated after this time"),
+            Setting.createDuration(
+                    PARTITION_HOLD_TIMEOUT,
+                    MetadataSettings.DEFAULT.partitionHoldTimeout(),
+                    "replaces `dead.server.timeout` while many servers are silent at once"),
+            Setting.createDuration(
+                    TRASH_PERIOD,
+                    MetadataSettings.DEFAULT.trash().period(),
+                    "a deleted file can be [restored](../guides/retention-and-trash.md) for this time"),
+            Setting.createValue(
+                    TRASH_MAX_FILES,
+                    MetadataSettings.DEFAULT.trash().maxFileCount(),
+                    "bounds the memory of the trash: it holds this many deleted files, and this many expired"
+                            + " ones, beside its largest tree. Beyond that, entries are [purged"
+                            + " early](../guides/retention-and-trash.md#trash)"),
+            Setting.createSize(
+                    IMAGE_THRESHOLD,
+                    MetadataNodeConfig.DEFAULT_IMAGE_THRESHOLD_BYTES,
+                    "the log bytes after which this server writes a new image. If a twelfth of the last image's"
+                            + " size is more, that is the threshold"),
+            Setting.createOptional(
+                    BACKUP_DIRECTORY,
+                    "an existing directory outside `data.directory`, to which this server writes"
+                            + " [backups](../guides/backup-and-restore.md#scheduled-backups) while it leads"),
+            Setting.createDuration(BACKUP_INTERVAL, BackupSettings.DEFAULT_INTERVAL, "the time between two backups"),
+            Setting.createValue(
+                    BACKUP_DAYS, BackupSettings.DEFAULT_DAY_COUNT, "the number of days whose last backup is kept"));
+
+    public static final List<Setting> CHUNK_SERVER_SETTINGS = List.of(
+            Setting.createRequired(
+                    NAME,
+                    "unique in the cluster. If a server starts with only empty disks under a known name, the"
+                            + " leader takes the earlier disks of that name for destroyed"),
+            Setting.createRequired(ADDRESS, "where clients and peers reach the server"),
+            new Setting(FAILURE_DOMAIN, "the name", "shared by servers that can fail together"),
+            Setting.createRequired(DATA_DIRECTORIES, "one directory per disk"),
+            Setting.createValue(
+                    STORE,
+                    StoreType.DEFAULT,
+                    "the [chunk store](../design/chunk-servers.md), `log` or `file`, with which an empty disk is"
+                            + " formatted. A formatted disk keeps its own"),
+            Setting.createValue(
+                    COMPACTION,
+                    Ascii.toLowerCase(ChunkServerSettings.DEFAULT.compactionMode().name()),
+                    "when the `log` store gives a replica a file of its own: `lazy`, when over 30% of the disk"
+                            + " is live, its lifetime is unknown or the space around it is needed, or `eager`, always. See"
+                            + " [the fill level](../guides/sizing.md#fill-level-and-memory)"),
+            Setting.createDuration(
+                    SCRUB_PERIOD,
+                    ChunkServerSettings.DEFAULT.scrubPeriod(),
+                    "the time in which the scrubber reads every sealed replica once, if `scrub.rate` allows"),
+            Setting.createSize(
+                    SCRUB_RATE,
+                    ChunkServerSettings.DEFAULT.scrubBytesPerSecond(),
+                    "the most bytes per second that the scrubber reads from each disk"),
+            Setting.createSize(
+                    COPY_RATE,
+                    ChunkServerSettings.DEFAULT.copyBytesPerSecond(),
+                    "the most bytes per second that this server receives for repair. A server takes part in four"
+                            + " copies at a time, and the leader starts fewer while flushes slow down"));
+
+    public static final List<String> METADATA_SERVER_KEYS =
+            Setting.listKeys(ClientConfig.CLUSTER_SETTINGS, STORAGE_NODE_SETTINGS, METADATA_SERVER_SETTINGS);
+    public static final List<String> CHUNK_SERVER_KEYS =
+            Setting.listKeys(ClientConfig.CLUSTER_SETTINGS, STORAGE_NODE_SETTINGS, CHUNK_SERVER_SETTINGS);
 
     private NodeConfigFiles() {}
 

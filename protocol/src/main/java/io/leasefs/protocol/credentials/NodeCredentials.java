@@ -8,6 +8,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.leasefs.protocol.config.ConfigException;
 import io.leasefs.protocol.config.PropertiesFile;
+import io.leasefs.protocol.config.Setting;
 import io.leasefs.protocol.security.Certificates;
 import io.leasefs.protocol.security.ClusterSecrets;
 import io.leasefs.protocol.security.GrantSigner;
@@ -33,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 /** The content of one node's credentials directory, as docs/design/formats/credentials.md specifies it. Immutable. */
 public final class NodeCredentials {
     public static final String DIRECTORY_KEY = "credentials.directory";
+    public static final Setting DIRECTORY_SETTING =
+            Setting.createRequired(DIRECTORY_KEY, "the [credentials](security.md) of the node's role");
     public static final String AUTHORITY_FILE_NAME = "ca.crt";
     public static final String IDENTITY_FILE_NAME = "node.pem";
     public static final String SECRETS_FILE_NAME = "secrets.properties";
