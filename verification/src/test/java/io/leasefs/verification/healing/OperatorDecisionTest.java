@@ -1,4 +1,6 @@
 package io.leasefs.verification.healing;
+import io.leasefs.protocol.wire.ChunkServerStatus;
+import static io.leasefs.testkit.Conditions.waitUntil;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -87,7 +89,7 @@ final class OperatorDecisionTest {
 
     @Test
     void recoveryWaitsForServersThenForAcceptanceOfLoss() throws Exception {
-        fixture.abandonRecording("/stuck", CONTENT, FILE_BYTES);
+        abandonRecordingOnThreeServers("/stuck");
         List<LocalNode> members = fixture.cluster.findReplicaServers("/stuck", 0);
         LocalCluster.killNodes(members);
         assertThat(fixture.cluster.client().startLeaseRecovery("/stuck")).isFalse();
@@ -108,7 +110,7 @@ final class OperatorDecisionTest {
 
     @Test
     void recoveryFromOneReplicaWaitsForItsCopy() throws Exception {
-        fixture.abandonRecording("/stuck", CONTENT, FILE_BYTES);
+        abandonRecordingOnThreeServers("/stuck");
         LocalCluster.killNodes(fixture.cluster.findReplicaServers("/stuck", 0).subList(0, 2));
         metadataServer.kill();
         fixture.nodes.startNode(metadataServer);
@@ -130,6 +132,7 @@ final class OperatorDecisionTest {
         fixture.nodes.startNode(metadataServer);
         fixture.cluster.client().revokeToken("revoked");
         putFile("/lost");
+        waitUntilReplicaCount(6);
         metadataServer.stop();
         HealingFixture.deleteDirectory(metadataServer.getDataDirectory());
         Files.move(backup, metadataServer.getDataDirectory());
@@ -183,6 +186,29 @@ final class OperatorDecisionTest {
             formatted.runCommand("admin", "backup", backup.toString()).assertFailure("no chunk server has confirmed");
             assertThat(backup).hasContent("earlier");
         }
+    }
+
+    /** A late flush is hedged to a second pipeline, so six servers could hold the bytes if all were in service. */
+    private static void abandonRecordingOnThreeServers(String path) throws Exception {
+        List<LocalNode> otherServers = fixture.nodes.getChunkServers().subList(3, 6);
+        for (LocalNode server : otherServers) {
+            fixture.runCommand("admin", "decommission", server.getName()).assertSuccess();
+        }
+        fixture.abandonRecording(path, CONTENT, FILE_BYTES);
+        for (LocalNode server : otherServers) {
+            fixture.runCommand("admin", "recommission", server.getName()).assertSuccess();
+        }
+    }
+
+    /** Waits for the deletion of the replicas of any hedge. The restart excludes reports from before their creation. */
+    private static void waitUntilReplicaCount(long expectedCount) throws Exception {
+        metadataServer.stop();
+        fixture.nodes.startNode(metadataServer);
+        waitUntil("the chunk servers hold %d replicas".formatted(expectedCount), () -> {
+            var storage = fixture.cluster.client().getClusterStatus().getStorage();
+            return storage.getIsViewComplete()
+                    && storage.getServersList().stream().mapToLong(ChunkServerStatus::getReplicaCount).sum() == expectedCount;
+        });
     }
 
     private Path writeClientConfig(Token token) throws Exception {
