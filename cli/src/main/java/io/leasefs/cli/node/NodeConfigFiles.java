@@ -116,7 +116,8 @@ public final class NodeConfigFiles {
                             + " formatted. A formatted disk keeps its own"),
             Setting.createValue(
                     COMPACTION,
-                    Ascii.toLowerCase(ChunkServerSettings.DEFAULT.compactionMode().name()),
+                    Ascii.toLowerCase(
+                            ChunkServerSettings.DEFAULT.compactionMode().name()),
                     "when the `log` store gives a replica a file of its own: `lazy`, when over 30% of the disk"
                             + " is live, its lifetime is unknown or the space around it is needed, or `eager`, always. See"
                             + " [the fill level](../guides/sizing.md#fill-level-and-memory)"),

@@ -1,7 +1,6 @@
 package io.leasefs.verification.healing;
-import io.leasefs.protocol.wire.ChunkServerStatus;
-import static io.leasefs.testkit.Conditions.waitUntil;
 
+import static io.leasefs.testkit.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -9,6 +8,7 @@ import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.cluster.LocalNode;
 import io.leasefs.protocol.security.Permission;
 import io.leasefs.protocol.security.Token;
+import io.leasefs.protocol.wire.ChunkServerStatus;
 import io.leasefs.testkit.SeededContent;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -207,7 +207,10 @@ final class OperatorDecisionTest {
         waitUntil("the chunk servers hold %d replicas".formatted(expectedCount), () -> {
             var storage = fixture.cluster.client().getClusterStatus().getStorage();
             return storage.getIsViewComplete()
-                    && storage.getServersList().stream().mapToLong(ChunkServerStatus::getReplicaCount).sum() == expectedCount;
+                    && storage.getServersList().stream()
+                                    .mapToLong(ChunkServerStatus::getReplicaCount)
+                                    .sum()
+                            == expectedCount;
         });
     }
 
