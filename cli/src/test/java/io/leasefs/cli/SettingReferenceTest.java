@@ -12,7 +12,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SettingReferenceTest {
-    private static final String TEMPLATE = """
+    @Test
+    void pageIsCurrent() throws IOException {
+        GeneratedPages.assertPageIsCurrent("reference/settings.md", """
             # Settings
 
             [Configuration](configuration.md) has the syntax of the files, examples and the environment variables.
@@ -46,13 +48,7 @@ class SettingReferenceTest {
             ## Client and gateway
 
             %s
-            """;
-
-    @Test
-    void pageIsCurrent() throws IOException {
-        GeneratedPages.assertPageIsCurrent(
-                "reference/settings.md",
-                TEMPLATE.formatted(
+            """.formatted(
                         formatTable(ClientConfig.CLUSTER_SETTINGS),
                         formatTable(NodeConfigFiles.STORAGE_NODE_SETTINGS),
                         formatTable(NodeConfigFiles.METADATA_SERVER_SETTINGS),
