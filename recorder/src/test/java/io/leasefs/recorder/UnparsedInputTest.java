@@ -35,7 +35,7 @@ class UnparsedInputTest extends SimulatedRecorder {
         addBytes(prefix.concat(ByteString.copyFrom(clip)));
         finishRecording();
 
-        assertThat(listPaths()).containsExactly("/0000", "/0000.unparsed");
+        assertThat(listPaths()).containsExactly("/0000.unparsed", "/0000_001");
         assertThat(readUnparsedBytes()).isEqualTo(prefix);
         assertThat(decodeAllFiles()).isEqualTo(decodeFrames(clip));
         assertThat(listAlerts()).isEmpty();
@@ -51,7 +51,7 @@ class UnparsedInputTest extends SimulatedRecorder {
         addBytes(ByteString.copyFrom(clip).concat(STATUS_LINE));
         finishRecording();
 
-        assertThat(listPaths()).containsExactly("/00.mp4", "/00.mp4.unparsed", "/00_001.mp4.unparsed");
+        assertThat(listPaths()).containsExactly("/00.mp4.unparsed", "/00_001.mp4", "/00_001.mp4.unparsed");
         assertThat(decodeAllFiles()).isEqualTo(decodeFrames(clip));
     }
 

@@ -42,6 +42,7 @@ final class InputScan {
     private boolean isRaw;
     private boolean hasContainer;
     private boolean isInForeignBytes;
+    private long streamOffset;
     private long nextGapOffset;
     private long stopOffset = Long.MAX_VALUE;
     private boolean isFinished;
@@ -53,7 +54,8 @@ final class InputScan {
         this.schedule = schedule;
         planner = new FilePlanner(spool, settings.names());
         Checkpoint checkpoint = planner.getCheckpoint();
-        nextGapOffset = checkpoint.getOffset();
+        streamOffset = checkpoint.getOffset();
+        nextGapOffset = streamOffset;
         hasContainer = !checkpoint.getHeader().isEmpty();
         isRaw = checkpoint.getIsRaw()
                 || (settings.format() == InputFormat.RAW && checkpoint.getState() != Checkpoint.State.IN_FILE);
@@ -126,6 +128,7 @@ final class InputScan {
     void skipToOffset(long offset) throws IOException {
         endStream(StreamEnd.INTERRUPTED, !settings.isVerbatim());
         ScanPosition position = scanner.getPosition();
+        streamOffset = offset;
         isRaw = settings.format() == InputFormat.RAW;
         hasContainer = !isRaw && !position.header().isEmpty();
         scanner = createScanner(hasContainer ? position.skipTo(offset) : ScanPosition.createStart(offset));
@@ -188,7 +191,7 @@ final class InputScan {
 
     private void handleEvents() throws IOException {
         for (ScanEvent event; !isFinished && (event = takeEvent()) != null; ) {
-            if (event instanceof Span span && !isRaw && SpanRouter.startsRawData(settings, span.kind(), hasContainer)) {
+            if (event instanceof Span span && !isRaw && SpanRouter.startsRawData(settings, span.kind(), hasContainer, span.startOffset() - streamOffset)) {
                 events.clear();
                 isRaw = true;
                 scanner = createScanner(ScanPosition.createStart(span.startOffset()));

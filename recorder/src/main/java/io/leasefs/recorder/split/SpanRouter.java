@@ -7,6 +7,9 @@ import io.leasefs.recorder.split.FilePlanner.Content;
 
 /** The rules that say which kind of file gets a span of the input. docs/guides/recording.md has them as a table. */
 final class SpanRouter {
+    /** The search for a container is six times slower than a copy, so a single file's search ends here. */
+    private static final int MAX_PREFIX_BYTES = 16 << 20;
+
     private SpanRouter() {}
 
     /** @param hasContainer whether the input since the last gap has had a byte of a container */
@@ -23,9 +26,15 @@ final class SpanRouter {
         };
     }
 
-    /** Returns whether a span shows that the input is data such as an archive, whose members must not be parsed. */
-    static boolean startsRawData(SplitSettings settings, Span.Kind kind, boolean hasContainer) {
-        return kind == Span.Kind.FOREIGN && acceptsAnyData(settings, hasContainer) && settings.isDataExpected();
+    /**
+     * Returns whether a span shows that the input is data such as an archive, whose members must not be parsed.
+     *
+     * @param prefixBytes the length of the input before the span, since the start of the scan or the last gap
+     */
+    static boolean startsRawData(SplitSettings settings, Span.Kind kind, boolean hasContainer, long prefixBytes) {
+        return kind == Span.Kind.FOREIGN
+                && acceptsAnyData(settings, hasContainer)
+                && (settings.isDataExpected() || (prefixBytes > MAX_PREFIX_BYTES && !settings.isStandby()));
     }
 
     /** Returns whether {@code problem} affects the files, which is not so for data that is stored whole and unchanged. */

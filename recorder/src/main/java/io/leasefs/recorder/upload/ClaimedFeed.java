@@ -130,6 +130,9 @@ public final class ClaimedFeed implements Destination {
         long periodMillis = file.getPeriodMillis();
         int recordingIndex = getIndex(lastRecording, periodMillis);
         if (file.isUnparsed()) {
+            if (names.isSeries() && recordingIndex < 0 && nextFilePeriodMillis == periodMillis) {
+                discardNextFile();
+            }
             // It gets the name of the recording before it, if that name is unused.
             int minIndex = Math.max(recordingIndex, getIndex(lastUnparsedFile, periodMillis) + 1);
             return loop.moveToLoop(unparsedOpener.createFile(periodMillis, minIndex))
@@ -140,7 +143,7 @@ public final class ClaimedFeed implements Destination {
         }
         CompletableFuture<IndexedFile> recording = nextFile;
         if (recording == null || nextFilePeriodMillis != periodMillis || recording.isCompletedExceptionally()) {
-            recording = recordingOpener.createFile(periodMillis, recordingIndex + 1);
+            recording = createRecording(periodMillis);
         } else {
             nextFile = null;
         }
@@ -191,6 +194,12 @@ public final class ClaimedFeed implements Destination {
     /** Returns the index of {@code file} if it belongs to the period, and otherwise -1. */
     private static int getIndex(@Nullable IndexedFile file, long periodMillis) {
         return file != null && file.periodMillis() == periodMillis ? file.index() : -1;
+    }
+
+    /** The names of a series sort in the order of the input, so a recording does not take the index of earlier unparsed input. */
+    private CompletableFuture<IndexedFile> createRecording(long periodMillis) {
+        int unparsedIndex = names.isSeries() ? getIndex(lastUnparsedFile, periodMillis) : -1;
+        return recordingOpener.createFile(periodMillis, Math.max(getIndex(lastRecording, periodMillis), unparsedIndex) + 1);
     }
 
     private CompletableFuture<?> claimFeed(String name, Mode claimMode) {
@@ -249,7 +258,7 @@ public final class ClaimedFeed implements Destination {
         // A pending creation is waiting for a leader, and a second one would wait just as long.
         if (nextFile == null || (nextFilePeriodMillis != periodMillis && nextFile.isDone())) {
             discardNextFile();
-            nextFile = recordingOpener.createFile(periodMillis, getIndex(lastRecording, periodMillis) + 1);
+            nextFile = createRecording(periodMillis);
             nextFilePeriodMillis = periodMillis;
             nextFileRetryMillis = loop.getNowMillis() + RETRY_DELAY_MILLIS;
             loop.handleOutcome(nextFile, (_, _) -> {});
