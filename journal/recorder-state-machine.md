@@ -66,3 +66,18 @@ earlier lease, which a claim in the mode `RESUME` revokes without taking the fee
 Only whole data files are deleted, so two of 4 MiB stalled a disk of 8 MiB. Their size now follows the free space: 24 Mbit/s ran on a simulated disk of 1 MiB with
 less than 0.5 s of input waiting. A reserve file of 4 MiB covers a disk that another program fills. Continuing in memory would also survive a program that takes each
 freed block, but gives up the guarantee against SIGKILL just when nobody watches.
+
+## Memory and CPU
+
+A recorder's heap grew with its input. The check before each flush read the whole range into a new array, which is too large for a young generation of 1 MiB. It now
+reads into one direct buffer, and the JVM's options are unchanged. On four cores of a shared machine, one run each, from a regular file into a local cluster:
+
+| Input | 0.3.0 | Now |
+|---|---|---|
+| 40 Mbit/s of MPEG-TS for 60 s: private memory | over 150 MiB | 59 MiB |
+| 259 MB of MPEG-TS with a spool: peak resident memory, user CPU | 351 MB, 7.4 s | 91 MB, 9.8 s |
+| the same without a spool | 105 MB, 4.1 s | 139 MB, 9.4 s |
+| 400 MiB of random data without a spool: user CPU | 4.1 s | 22.9 s |
+| 200 MiB of it, once the search for a container ends after 16 MiB | 2.9 s | 4.5 s |
+
+Without a spool, the input now passes through the same checksums and the same scanner as with one. That cost is not yet profiled.

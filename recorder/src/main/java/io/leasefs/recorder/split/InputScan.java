@@ -191,7 +191,10 @@ final class InputScan {
 
     private void handleEvents() throws IOException {
         for (ScanEvent event; !isFinished && (event = takeEvent()) != null; ) {
-            if (event instanceof Span span && !isRaw && SpanRouter.startsRawData(settings, span.kind(), hasContainer, span.startOffset() - streamOffset)) {
+            if (event instanceof Span span
+                    && !isRaw
+                    && SpanRouter.startsRawData(
+                            settings, span.kind(), hasContainer, span.startOffset() - streamOffset)) {
                 events.clear();
                 isRaw = true;
                 scanner = createScanner(ScanPosition.createStart(span.startOffset()));

@@ -199,7 +199,8 @@ public final class ClaimedFeed implements Destination {
     /** The names of a series sort in the order of the input, so a recording does not take the index of earlier unparsed input. */
     private CompletableFuture<IndexedFile> createRecording(long periodMillis) {
         int unparsedIndex = names.isSeries() ? getIndex(lastUnparsedFile, periodMillis) : -1;
-        return recordingOpener.createFile(periodMillis, Math.max(getIndex(lastRecording, periodMillis), unparsedIndex) + 1);
+        return recordingOpener.createFile(
+                periodMillis, Math.max(getIndex(lastRecording, periodMillis), unparsedIndex) + 1);
     }
 
     private CompletableFuture<?> claimFeed(String name, Mode claimMode) {
