@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.leasefs.media.scan.InputFormat;
+import io.leasefs.protocol.wire.FeedAlert;
 import io.leasefs.recorder.RecorderSettings.Role;
 import io.leasefs.recorder.runtime.Notice;
 import io.leasefs.recorder.split.FileNames;
@@ -130,14 +131,32 @@ class StandbyTest extends SimulatedRecorder {
         assertThat(readRecordings().getLast().endsWith(STATUS_LINE)).isTrue();
     }
 
-    @Test
-    void fencesNobodyWithVideoThatDoesNotPlay() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void fencesNobodyWithVideoThatDoesNotPlay(boolean isSpooled) throws Exception {
+        byte[] input = Clips.encodeClip(2, " -c:v mjpeg -pix_fmt yuvj420p -c:a aac" + MPEG_TS);
+        host.isSpooled = isSpooled;
         startPrimary();
         startStandby();
-        addBytes(ByteBuffer.wrap(Clips.encodeClip(2, " -c:v mjpeg -pix_fmt yuvj420p -c:a aac" + MPEG_TS)));
+        addBytes(ByteBuffer.wrap(input));
 
         assertThat(host.endInput()).contains("matroska");
         finishPrimary();
+        assertThat(ByteString.copyFrom(readRecordings()).size()
+                        + readUnparsedBytes().size())
+                .isEqualTo(getFrames(0, 50).size() + input.length);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {FRAGMENTED_MP4, MATROSKA})
+    void standbyWithoutSpoolFailsIfItAppendsAnotherHeader(String format) throws Exception {
+        host.isSpooled = false;
+        startPrimary();
+        startStandby();
+        addBytes(ByteBuffer.wrap(Clips.encodeClip(2, H264_AND_AAC + format)));
+
+        assertThat(host.endInput()).contains("does not play");
+        assertThat(listAlerts()).containsExactly(FeedAlert.Kind.UNPLAYABLE);
     }
 
     /** The stop ends the file at the key frame with index 50. The next key frames have the indexes 75 and 100. */

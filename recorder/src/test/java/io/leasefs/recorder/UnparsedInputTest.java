@@ -232,6 +232,24 @@ class UnparsedInputTest extends SimulatedRecorder {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void raisesAlertWhileAudioArrivesWithoutVideo(int videoSeconds) throws Exception {
+        byte[] clip = Clips.encodeClip(45, H264_AND_AAC + " -s 96x64" + MPEG_TS);
+        int videoEndOffset = Clips.findVideoFrames(clip).get(25 * videoSeconds);
+        for (int offset = 0; offset < clip.length; offset += 188) {
+            if (offset < videoEndOffset || (ByteBuffer.wrap(clip).getShort(offset + 1) & 0x1FFF) != 0x100) {
+                addBytes(ByteBuffer.wrap(clip, offset, 188));
+            }
+            cluster.runFor(Duration.ofSeconds(45).dividedBy(clip.length / 188));
+        }
+        assertThat(listAlerts()).contains(FeedAlert.Kind.UNPLAYABLE);
+
+        addBytes(ByteBuffer.wrap(clip));
+        finishRecording();
+        assertThat(listAlerts()).doesNotContain(FeedAlert.Kind.UNPLAYABLE);
+    }
+
     /** Each prefix of random data can look like the start of a container. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -18,12 +18,24 @@ public final class InputMonitor {
     private static final String RAW_REMEDY =
             "--format raw records other data than MPEG-TS, fragmented MP4 and Matroska";
 
+    private static final int MAX_SECONDS_WITHOUT_KEY_FRAME = 30;
+    private static final int MAX_UNIT_INTERVAL_MILLIS = 5000;
+
     private final RecorderLoop loop;
     private final SplitSettings settings;
     private final long newInputOffset;
     private final Map<Problem.Kind, Long> reportedOffsetsByProblem = new EnumMap<>(Problem.Kind.class);
     private long reportedOffset;
     private boolean isRecordable;
+    private boolean isAppended;
+    private boolean hasOwnHeader;
+    private boolean hasVideo;
+
+    /** Whether a file has started although the video that the stream lists has had no frame. */
+    private boolean isVideoMissing;
+
+    private long millisWithoutKeyFrame;
+    private long lastUnitMillis;
 
     /** Whether the input since the last gap has a byte in a recording. */
     private boolean hasRecording;
@@ -72,12 +84,25 @@ public final class InputMonitor {
 
     /** Returns whether the last scanned input belongs in a recording that plays. */
     public boolean isHealthy() {
-        return hasRecording && run == null && playbackProblem == null;
+        return hasRecording
+                && run == null
+                && findUnplayableAlert().or(this::findKeyFrameAlert).isEmpty();
     }
 
     /** Returns why the input does not yield recordings that play, if that is known. */
     public Optional<String> findUnplayableAlert() {
+        if (playbackProblem == null && isVideoMissing) {
+            return Optional.of("the input lists a video stream, but has no key frame of it");
+        }
         return Optional.ofNullable(playbackProblem != null || run == null ? playbackProblem : run.problem);
+    }
+
+    /** Returns a message while other frames arrive without a key frame, as when a camera's video encoder hangs. */
+    public Optional<String> findKeyFrameAlert() {
+        return millisWithoutKeyFrame > MAX_SECONDS_WITHOUT_KEY_FRAME * 1000L
+                ? Optional.of("the input has had no key frame for %d s; its video may have stopped"
+                        .formatted(MAX_SECONDS_WITHOUT_KEY_FRAME))
+                : Optional.empty();
     }
 
     /** Describes the last unparsed input, except that at the start of an input or before a restart. */
@@ -101,6 +126,9 @@ public final class InputMonitor {
             return;
         }
         reportedOffset = span.endOffset();
+        if (span.kind() == Span.Kind.UNIT) {
+            recordUnit();
+        }
         if (content != Content.UNPARSED) {
             hasRecording = true;
             run = null;
@@ -129,8 +157,41 @@ public final class InputMonitor {
         }
     }
 
-    void addEntryPoint(long offset) {
-        isRecordable |= offset >= newInputOffset;
+    /** @param hasSingleHeader whether the container cannot follow another stream in one file */
+    void addEntryPoint(long offset, boolean lacksVideo, boolean hasSingleHeader) {
+        if (!lacksVideo) {
+            isRecordable |= offset >= newInputOffset;
+            hasVideo = true;
+            millisWithoutKeyFrame = 0;
+        }
+        isVideoMissing = !hasVideo;
+        hasOwnHeader |= hasSingleHeader;
+        checkAppend();
+    }
+
+    /** Declares that the recording continues a file that is not empty. */
+    public void recordAppend() {
+        isAppended = true;
+        checkAppend();
+    }
+
+    private void checkAppend() {
+        if (isAppended && hasOwnHeader && !settings.isDataExpected()) {
+            reportUnplayableFile(
+                    "the input appends another header of MP4 or Matroska to the file, so the file does not play"
+                            + " from there; with --spool-directory, each stream gets a file of its own");
+        }
+    }
+
+    /** Counts the time for which frames arrive, so that a pause of the whole input is no wait for a key frame. */
+    private void recordUnit() {
+        long nowMillis = loop.getNowMillis();
+        boolean wasOverdue = findKeyFrameAlert().isPresent();
+        millisWithoutKeyFrame += Math.min(nowMillis - lastUnitMillis, MAX_UNIT_INTERVAL_MILLIS);
+        lastUnitMillis = nowMillis;
+        if (!wasOverdue) {
+            findKeyFrameAlert().ifPresent(message -> loop.reportNotice(Notice.Kind.KEY_FRAME_OVERDUE, message));
+        }
     }
 
     void addProblem(Problem problem) {
@@ -163,6 +224,8 @@ public final class InputMonitor {
     void addGap(long offset) {
         if (offset >= reportedOffset) {
             hasRecording = false;
+            hasVideo = false;
+            isVideoMissing = false;
             run = null;
             nextRunProblem = null;
             playbackProblem = null;

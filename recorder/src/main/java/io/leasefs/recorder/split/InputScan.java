@@ -267,9 +267,11 @@ final class InputScan {
 
     private void addEntryPoint(EntryPoint entryPoint) throws IOException {
         long offset = entryPoint.position().offset();
-        if (!entryPoint.lacksVideo()) {
-            monitor.addEntryPoint(offset);
-        } else if (settings.isVerbatim() && settings.isStandby() && planner.getContent() != Content.MEDIA) {
+        monitor.addEntryPoint(offset, entryPoint.lacksVideo(), getFormat() != ContainerFormat.MPEG_TS);
+        if (entryPoint.lacksVideo()
+                && settings.isVerbatim()
+                && settings.isStandby()
+                && planner.getContent() != Content.MEDIA) {
             return;
         }
         schedule.recordEntryPoint(offset < entryPoint.previousEndOffset());

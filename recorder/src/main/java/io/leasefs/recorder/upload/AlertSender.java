@@ -30,7 +30,9 @@ final class AlertSender {
 
     /** @param isFinal whether the recorder is about to exit, so that no alert may be deferred or retried */
     void sendChanges(boolean isFinal) {
-        monitor.findUnplayableAlert().ifPresent(message -> sendAlert(FeedAlert.Kind.UNPLAYABLE, message, isFinal));
+        monitor.findUnplayableAlert()
+                .or(monitor::findKeyFrameAlert)
+                .ifPresent(message -> sendAlert(FeedAlert.Kind.UNPLAYABLE, message, isFinal));
         monitor.findUnparsedAlert().ifPresent(message -> sendAlert(FeedAlert.Kind.UNPARSED_INPUT, message, isFinal));
         if (monitor.isHealthy()) {
             // The alert may be that of an earlier recorder.

@@ -114,7 +114,7 @@ public final class SingleFile implements Destination {
 
     @Override
     public CompletableFuture<OpenFile> openFile(PlannedFile file) {
-        if (file.isUnparsed()) {
+        if (file.isUnparsed() || mode == OpenMode.NONE) {
             return unparsedOpener.createFile(0, 0).thenApply(FileOpener.IndexedFile::file);
         }
         isWriterUsed = true;

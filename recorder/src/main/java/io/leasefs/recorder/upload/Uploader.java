@@ -230,6 +230,9 @@ public final class Uploader {
     }
 
     private void writeHeader() {
+        if (getOpenFile().writer().getPosition() > 0) {
+            splitter.getMonitor().recordAppend();
+        }
         loop.reportNotice(Notice.Kind.FILE_STARTED, "recording " + getOpenFile().path());
         awaitResult(
                 getOpenFile().writer().write(getFirstFile().getHeader().asReadOnlyByteBuffer()),

@@ -120,8 +120,10 @@ class SpooledRecordCommandTest {
             cluster.waitUntilClosed(path);
         }
         switch (cause) {
-            case "recover-lease", "rm" ->
-                cluster.commands().runCommand(cause, path).assertSuccess();
+            // A command could start later than the paused recorder's lease expires, and a closed file has no writer to
+            // fence.
+            case "recover-lease" -> cluster.client().recoverLease(path);
+            case "rm" -> cluster.client().deletePath(path, false);
             case "revocation" -> cluster.client().revokeToken("camera" + feedCount);
             default ->
                 cluster.commands()
