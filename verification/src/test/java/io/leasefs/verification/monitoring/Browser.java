@@ -82,7 +82,7 @@ public final class Browser implements AutoCloseable {
             Conditions.waitUntil(
                     selector + " matches " + regex,
                     () -> getTexts(selector).stream().anyMatch(hasMatch));
-        } catch (IOException error) {
+        } catch (AssertionError error) {
             throw new AssertionError(error.getMessage() + "; the page shows " + getTexts("body"), error);
         }
     }
