@@ -65,3 +65,15 @@ The static checks compile into a second directory beside the tests, because a bu
 
 `LocalCluster` stays in `cli`. A module of its own would need the credentials, the configuration files and the status probes, and so
 everything that `cli` depends on, and it starts its nodes from `cli`'s jars in any case.
+
+## The intermittent `OperatorDecisionTest`
+
+Three of its tests assumed that one pipeline holds a file's bytes. A flush that takes over 80 ms is hedged, and then six servers hold them.
+One failure showed six replicas where the test expected three. That the hedge caused it is inferred, not traced.
+
+| Option | Verdict |
+|---|---|
+| Before the kill, wait until only one chunk holds the bytes | The hedge's packets can still be in a slow server's socket when the test looks. |
+| Count the replicas, and expect that number | The count comes from heartbeats, so it can be from before the hedge. |
+| Decommission the other three servers during the recording | Chosen for the two recoveries. Any hedge then reaches the same three servers. |
+| Restart the leader, and wait until the new reports sum to the expected count | Chosen for the unknown replicas. No assertion changed. |
