@@ -261,7 +261,9 @@ final class EmulatedChunkServer {
         heartbeatTimer = loop.schedule(Protocols.REPORT_HEARTBEAT_INTERVAL.toNanos(), this::sendHeartbeats);
         CommittedFlushes.Builder flushes = CommittedFlushes.newBuilder();
         reportedFlushPoint++;
-        activeLeases.forEach(lease -> flushes.addFileIds(lease.getFileId()).addFlushPoints(reportedFlushPoint));
+        activeLeases.forEach(lease -> flushes.addFileIds(lease.getFileId())
+                .addEpochs(lease.getEpoch())
+                .addFlushPoints(reportedFlushPoint));
         ServerHeartbeat heartbeat = ServerHeartbeat.newBuilder()
                 .setUsage(describeUsage())
                 .addAllActiveLeases(activeLeases)

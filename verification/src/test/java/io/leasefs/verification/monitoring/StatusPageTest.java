@@ -101,6 +101,8 @@ final class StatusPageTest {
                 browser.waitForText("#view", "Incomplete.*0 of 2,500");
                 servers.startServers(0, 2500);
                 browser.waitForText("#view", "Complete.*2,500 of 2,500");
+                // For its first 10 s a leader shows every open file as flushing, with lower bounds.
+                browser.waitForText("#recordings tbody tr:first-child", "^[^≥]*flushing[^≥]*$");
                 browser.waitForText("#recordings .summary", "^9,000 flushing$");
 
                 servers.stopServers(2000, 2002);
