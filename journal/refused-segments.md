@@ -23,3 +23,9 @@ stays at its previous version until that segment is deleted; a sliding window pa
 recorded: its player gets 404, which is no wrong answer.
 
 **Replacing a segment** takes WebDAV's `Overwrite: T`. A query parameter would not reach the segments, or would end up in the playlist.
+
+## Open: the rule is wrong in both directions
+
+An independent test with real HLS jobs found two cases. A segment that is refused for a missing permission or a hold is not recorded, so its
+playlist is accepted. And a refusal names no job, so a second job's refused segment blocks the playlist of the live job that stored it.
+The record must name the uploader, and cover every reason. A token is not enough, because two jobs often share one. Both have an expected failure.

@@ -1,4 +1,6 @@
 package io.leasefs.gateway;
+import static com.google.common.base.Preconditions.checkState;
+import io.leasefs.testkit.ExpectedFailure;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -80,6 +82,27 @@ class RefusedSegmentTest extends EmbeddedGatewayTestCase {
 
         String entityTag = GatewayClient.getHeader(gateway.getPath(directory + "/0.ts"), "ETag");
         assertThat(getStatusCode(upload.header("If-Match", entityTag))).isEqualTo(201);
+    }
+
+    @Test
+    @ExpectedFailure("the leader records only a refusal with ALREADY_EXISTS")
+    void refusesManifestAfterOverwriteWithoutPermission() throws Exception {
+        runFirstJob("a.m3u8", "0.ts");
+        String authorization = "Bearer " + gateway.client.createToken("second-job", Set.of(Permission.RECORD), List.of(directory)).revealText();
+        HttpRequest.Builder segment = createUpload("0.ts", "new").header("Overwrite", "T").setHeader("Authorization", authorization);
+        checkState(getStatusCode(segment) == 403, "the segment was not refused");
+
+        assertThat(getStatusCode(createUpload("a.m3u8", "0.ts").setHeader("Authorization", authorization))).isEqualTo(409);
+    }
+
+    @Test
+    @ExpectedFailure("a refusal does not name the job whose segment was refused")
+    void acceptsManifestOfFirstJobAfterRefusalOfSecondJob() throws Exception {
+        runFirstJob("a.m3u8", "0.ts");
+        String secondToken = gateway.client.createToken("mistaken-job", Set.of(Permission.RECORD), List.of(directory)).revealText();
+        checkState(getStatusCode(createUpload("0.ts", "new").setHeader("Authorization", "Bearer " + secondToken)) == 409, "the segment was not refused");
+
+        assertThat(getStatusCode(createUpload("a.m3u8", "0.ts"))).isEqualTo(201);
     }
 
     private void runFirstJob(String manifestName, String segmentName) throws Exception {
