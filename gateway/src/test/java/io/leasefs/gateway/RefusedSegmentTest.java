@@ -1,11 +1,11 @@
 package io.leasefs.gateway;
-import static com.google.common.base.Preconditions.checkState;
-import io.leasefs.testkit.ExpectedFailure;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.protocol.security.Permission;
+import io.leasefs.testkit.ExpectedFailure;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.util.List;
@@ -88,19 +88,28 @@ class RefusedSegmentTest extends EmbeddedGatewayTestCase {
     @ExpectedFailure("the leader records only a refusal with ALREADY_EXISTS")
     void refusesManifestAfterOverwriteWithoutPermission() throws Exception {
         runFirstJob("a.m3u8", "0.ts");
-        String authorization = "Bearer " + gateway.client.createToken("second-job", Set.of(Permission.RECORD), List.of(directory)).revealText();
-        HttpRequest.Builder segment = createUpload("0.ts", "new").header("Overwrite", "T").setHeader("Authorization", authorization);
+        String authorization = "Bearer "
+                + gateway.client
+                        .createToken("second-job", Set.of(Permission.RECORD), List.of(directory))
+                        .revealText();
+        HttpRequest.Builder segment =
+                createUpload("0.ts", "new").header("Overwrite", "T").setHeader("Authorization", authorization);
         checkState(getStatusCode(segment) == 403, "the segment was not refused");
 
-        assertThat(getStatusCode(createUpload("a.m3u8", "0.ts").setHeader("Authorization", authorization))).isEqualTo(409);
+        assertThat(getStatusCode(createUpload("a.m3u8", "0.ts").setHeader("Authorization", authorization)))
+                .isEqualTo(409);
     }
 
     @Test
     @ExpectedFailure("a refusal does not name the job whose segment was refused")
     void acceptsManifestOfFirstJobAfterRefusalOfSecondJob() throws Exception {
         runFirstJob("a.m3u8", "0.ts");
-        String secondToken = gateway.client.createToken("mistaken-job", Set.of(Permission.RECORD), List.of(directory)).revealText();
-        checkState(getStatusCode(createUpload("0.ts", "new").setHeader("Authorization", "Bearer " + secondToken)) == 409, "the segment was not refused");
+        String secondToken = gateway.client
+                .createToken("mistaken-job", Set.of(Permission.RECORD), List.of(directory))
+                .revealText();
+        checkState(
+                getStatusCode(createUpload("0.ts", "new").setHeader("Authorization", "Bearer " + secondToken)) == 409,
+                "the segment was not refused");
 
         assertThat(getStatusCode(createUpload("a.m3u8", "0.ts"))).isEqualTo(201);
     }

@@ -47,8 +47,12 @@ final class OperatorProcedure {
         List<LocalNode> removedServers = servers.subList(0, 2);
         List<LocalNode> remainingServers = servers.subList(2, servers.size());
         if (remainingServers.size() == 1) {
-            // A sole member refuses to start while its file lists other servers.
+            // set-members refuses a sole member that was started with a list of other servers.
             ProxiedCluster.writeMemberAddresses(servers.getLast(), remainingServers);
+            proxiedCluster.waitForCatchUp();
+            servers.getLast().kill();
+            cluster.startNode(servers.getLast());
+            proxiedCluster.waitForCatchUp();
         }
         setMembers(remainingServers);
         LocalCluster.killNodes(removedServers);
