@@ -90,6 +90,8 @@ The directory's version is a guard, and no part of the protocol: a disk can hold
 
 Random faults stay within P1, so they never need the mark. `ExcessDamageScenario` damages all three replicas, and derives the right outcome from the faults alone.
 
+- Random faults within P1 do reach the second rule's wait: two lost members, and a power loss during the last write on the third. Seed 285 was the first. The simulated operator accepts that loss,
+  and only that one, and the checkers still require every acknowledged byte.
 - A read that met a lost log record zeroed its whole 4 KiB block, so one bit in the last batch table hid 60,000 flushed bytes. The same hid the packet after a lost record in the middle of a replica.
 - The new headers moved the random numbers of a restore test, which then failed for an unrelated reason. A chunk server's hello that was read just before an image was loaded was dropped, and the
   server then waited without reporting.

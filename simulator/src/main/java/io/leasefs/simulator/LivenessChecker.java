@@ -43,7 +43,8 @@ final class LivenessChecker {
         client = cluster.createClient(config -> config.withOperationTimeout(SERVICE_TIMEOUT));
     }
 
-    void checkRecovery() {
+    void checkRecovery(InterruptedWriteOperator operator) {
+        operator.startPolling(client);
         cluster.getChunkServers().stream()
                 .filter(SimulatedNode::isDestroyed)
                 .forEach(server -> scheduleRemoval(server, OPERATOR_DELAY));

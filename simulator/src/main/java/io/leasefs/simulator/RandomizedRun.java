@@ -82,6 +82,7 @@ public final class RandomizedRun {
         countProtocolSteps(cluster);
         var budget = new FaultBudget(cluster);
         var workload = new Workload(cluster, budget, statistics);
+        var operator = new InterruptedWriteOperator(cluster);
         var faults = new FaultSchedule(cluster, budget, statistics);
         for (SimulatedChunkServer server : cluster.getChunkServers()) {
             new ReplicaDurabilityChecker(server, budget).startChecking(cluster.getNetwork());
@@ -102,7 +103,7 @@ public final class RandomizedRun {
 
         scheduler.writeTrace("FAULTS END");
         faults.endFaults();
-        new LivenessChecker(cluster, workload).checkRecovery();
+        new LivenessChecker(cluster, workload).checkRecovery(operator);
 
         // These draws come last, so that the scenarios change nothing in the run before them.
         if (scheduler.drawChance(0.05)) {
