@@ -18,8 +18,10 @@ import io.leasefs.protocol.wire.ReplicaDamage;
 import io.leasefs.protocol.wire.ScannedReplica;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -42,8 +44,8 @@ final class LostLease {
      * Divides the replicas of one file id among its leases.
      *
      * <p>A sealed replica with packets of version 1 shows only its version, which is the epoch of its lease or of that lease's
-     * recovery. A wrong choice mixes no conflicting bytes: such a replica ends at or before the close of its lease, and a lease
-     * with the next epoch starts at that close.
+     * recovery. It joins the group of the previous version, unless the scans prove that it is of another lease. So a group can span
+     * several leases, each of which starts at the close of the one before, but no lease spans two groups.
      *
      * @param knownEpochs the epochs that the log names as leases of the file
      */
@@ -51,13 +53,14 @@ final class LostLease {
         Set<Long> epochs = new HashSet<>(knownEpochs);
         sources.forEach(source -> findEpoch(source.replica()).ifPresent(epochs::add));
         ListMultimap<Long, Source> sourcesByEpoch = LinkedListMultimap.create();
+        Map<Long, Long> epochsByVersion = new HashMap<>();
         for (Source source : sources.stream()
                 .sorted(Comparator.comparingLong(source -> source.replica().getVersion()))
                 .toList()) {
             long version = source.replica().getVersion();
-            long recoveredEpoch = ChunkVersion.of(version).getRecoveredEpoch().value();
             long epoch = findEpoch(source.replica())
-                    .orElse(!epochs.contains(version) && epochs.contains(recoveredEpoch) ? recoveredEpoch : version);
+                    .orElseGet(() -> epochsByVersion.computeIfAbsent(
+                            version, _ -> selectGroupEpoch(version, epochs, epochsByVersion, sourcesByEpoch)));
             epochs.add(epoch);
             sourcesByEpoch.put(epoch, source);
         }
@@ -66,6 +69,40 @@ final class LostLease {
                 .keySet()
                 .forEach(epoch -> leasesByEpoch.put(epoch, new LostLease(List.copyOf(sourcesByEpoch.get(epoch)))));
         return leasesByEpoch;
+    }
+
+    /** Returns the group of the sealed replicas with {@code version} that record no epoch. All lower versions must have a group. */
+    private static long selectGroupEpoch(
+            long version, Set<Long> epochs, Map<Long, Long> epochsByVersion, ListMultimap<Long, Source> sourcesByEpoch) {
+        long previousVersion = ChunkVersion.of(version).getRecoveredEpoch().value();
+        if (epochs.contains(version)) {
+            return version;
+        }
+        if (epochs.contains(previousVersion)) {
+            return previousVersion;
+        }
+        Long epoch = epochsByVersion.get(previousVersion);
+        return epoch != null && mayBeLeaseEpoch(previousVersion, sourcesByEpoch.get(epoch)) ? epoch : version;
+    }
+
+    /**
+     * Returns whether the replicas with {@code version} start after all other bytes of {@code group}, as a lease that follows a close
+     * does. Otherwise {@code version} is of a recovery, and the next lease may have written other bytes at the offsets that it cut.
+     */
+    private static boolean mayBeLeaseEpoch(long version, List<Source> group) {
+        long startOffset = Long.MAX_VALUE;
+        long earlierEndOffset = 0;
+        for (Source source : group) {
+            ScannedReplica replica = source.replica();
+            for (Progress extent : replica.getIntactExtentsList()) {
+                if (replica.getIsSealed() && replica.getVersion() == version) {
+                    startOffset = Math.min(startOffset, extent.getStartOffset());
+                } else {
+                    earlierEndOffset = Math.max(earlierEndOffset, extent.getEndOffset());
+                }
+            }
+        }
+        return startOffset != Long.MAX_VALUE && earlierEndOffset <= startOffset;
     }
 
     /** Returns the epoch of the lease that wrote {@code replica}, if its packets or its header record it. */
@@ -142,13 +179,19 @@ final class LostLease {
         return sourcesByChunkIndex.containsKey(chunkIndex);
     }
 
-    /** Returns the highest chunk with an intact packet, or -1. */
+    /** Returns the highest chunk with an intact packet, or -1. The copies of an earlier salvage do not count, because they have new indexes. */
     int findLastChunkIndex() {
         return sources.stream()
+                .filter(source -> !isSalvageCopy(source.replica()))
                 .filter(source -> source.replica().getIntactExtentsCount() > 0)
                 .mapToInt(Source::chunkIndex)
                 .max()
                 .orElse(-1);
+    }
+
+    private static boolean isSalvageCopy(ScannedReplica replica) {
+        return replica.getPacketEpoch() != 0
+                && !ChunkVersion.of(replica.getVersion()).mayBeOfLease(ChunkVersion.of(replica.getPacketEpoch()));
     }
 
     /** A power loss can tear the same unacknowledged write on all three replicas. */

@@ -108,7 +108,7 @@ final class SalvageCopy {
                 }
                 return State.NO_TARGET;
             }
-            List<ChunkScan.Source> sources = lease.listSources(chunk.sourceRange());
+            List<ChunkScan.Source> sources = listSources(lease, chunk);
             if (sources.isEmpty()) {
                 return State.NO_SOURCE;
             }
@@ -119,6 +119,16 @@ final class SalvageCopy {
             }
         }
         return state;
+    }
+
+    /** A late scan can divide the plan's group of leases. Only a version that the plan had for the range is certain to have its bytes. */
+    private List<ChunkScan.Source> listSources(LostLease lease, Chunk chunk) {
+        List<Long> plannedVersions = plan.lease().listSources(chunk.sourceRange()).stream()
+                .map(source -> source.replica().getVersion())
+                .toList();
+        return lease.listSources(chunk.sourceRange()).stream()
+                .filter(source -> plannedVersions.contains(source.replica().getVersion()))
+                .toList();
     }
 
     private List<ServerState> listHolders(Chunk chunk) {
