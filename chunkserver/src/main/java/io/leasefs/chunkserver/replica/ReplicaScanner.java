@@ -44,7 +44,8 @@ public final class ReplicaScanner {
             CompletableFuture<Void> scans = completedFuture(null);
             for (StoredReplica replica : replicas) {
                 scans = scans.thenCompose(_ -> scanReplica(replica, command))
-                        .thenAccept(scanned -> result.addReplicas(scanned.setVersion(replica.getVersion()).setPacketEpoch(replica.getPacketEpoch())));
+                        .thenAccept(scanned -> result.addReplicas(
+                                scanned.setVersion(replica.getVersion()).setPacketEpoch(replica.getPacketEpoch())));
             }
             return scans;
         });

@@ -73,7 +73,10 @@ final class LostLease {
 
     /** Returns the group of the sealed replicas with {@code version} that record no epoch. All lower versions must have a group. */
     private static long selectGroupEpoch(
-            long version, Set<Long> epochs, Map<Long, Long> epochsByVersion, ListMultimap<Long, Source> sourcesByEpoch) {
+            long version,
+            Set<Long> epochs,
+            Map<Long, Long> epochsByVersion,
+            ListMultimap<Long, Source> sourcesByEpoch) {
         long previousVersion = ChunkVersion.of(version).getRecoveredEpoch().value();
         if (epochs.contains(version)) {
             return version;
