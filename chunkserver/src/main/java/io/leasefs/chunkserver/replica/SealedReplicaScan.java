@@ -1,4 +1,6 @@
 package io.leasefs.chunkserver.replica;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.error.LeaseFsException;
 
 import io.leasefs.chunkserver.store.DamagedReplicaException;
 import io.leasefs.chunkserver.store.SealedBounds;
@@ -71,6 +73,11 @@ final class SealedReplicaScan {
             }
         } catch (DamagedReplicaException error) {
             result.setHasReadError(result.getHasReadError() || error.getCause() != null);
+        } catch (LeaseFsException error) {
+            // The bounds of a rebuilt index can exceed the extent of the cached index that serves the reads.
+            if (!replica.isCorrupt() || error.getCode() != ErrorCode.REPLICA_UNAVAILABLE) {
+                throw error;
+            }
         }
         if (offset > startOffset) {
             result.addIntactExtents(Progress.newBuilder()
