@@ -22,3 +22,11 @@ copy reads only the versions that its plan had for the range.
 Packets of version 2 record their epoch, but the scan did not report it: the two changes were written at the same time, and the guess hid the omission.
 Two restores in a row under load showed it. The copies of the first salvage have a new version, so the second one stored them again under `/salvaged`.
 With the epoch they join their lease. Their chunk indexes are new, so they do not count as the lease's last chunk in the search for a damaged end.
+
+## What the first 1,500 seeds found
+
+- One salvage never ended, because the scan of a corrupt replica failed with "excludes offset" at every attempt. By the code, its bounds came from a
+  rebuilt index, and its reads from the cached index of the shorter sealed extent. The scan now ends the intact extent there, and that seed passes.
+- Open, seed 651: a file was deleted permanently after the backup. The restored leader then sealed one of its replicas at the logged end, and the
+  discard check found the cut tail on fewer than three servers. `SourceRetention.maySeal` assumes that a writer's own seal cuts no needed byte,
+  which is false once a lost log has deleted the next chunk.

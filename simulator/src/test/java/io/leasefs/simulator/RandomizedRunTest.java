@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import ch.qos.logback.classic.Level;
+import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.Scheduler;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -50,6 +51,14 @@ class RandomizedRunTest {
                 .containsKeys(Arrays.stream(FaultKind.values())
                         .map(kind -> "fault " + kind)
                         .toArray(String[]::new));
+    }
+
+    /** The seed deletes a file permanently and restores an earlier backup. A change of the protocol changes its run. */
+    @Test
+    @ExpectedFailure("after a restore, a seal cuts a replica whose tail is one of the last copies of a deleted chunk")
+    void keepsSurplusBytesOfFileThatWasDeletedAfterBackup() {
+        assertThat(RandomizedRun.runSimulation(new Scheduler(651)).describeFailure())
+                .isEmpty();
     }
 
     @Test

@@ -1,12 +1,12 @@
 package io.leasefs.chunkserver.replica;
-import io.leasefs.protocol.wire.ErrorCode;
-import io.leasefs.protocol.error.LeaseFsException;
 
 import io.leasefs.chunkserver.store.DamagedReplicaException;
 import io.leasefs.chunkserver.store.SealedBounds;
 import io.leasefs.chunkserver.store.SealedReplica;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ReplicaDamage;
 import io.leasefs.protocol.wire.ScanReplicas;

@@ -39,7 +39,8 @@ class SealedReplicaScanTest {
             case "listIntactExtents" -> List.of(createProgress(0, 100, 100));
             case "readPackets" -> {
                 if ((long) arguments[0] >= 50) {
-                    throw LeaseFsException.create(ErrorCode.REPLICA_UNAVAILABLE, "offset %s is outside the extent", arguments[0]);
+                    throw LeaseFsException.create(
+                            ErrorCode.REPLICA_UNAVAILABLE, "offset %s is outside the extent", arguments[0]);
                 }
                 yield createPacket(UnpooledByteBufAllocator.DEFAULT, 0, 50, true);
             }
