@@ -65,6 +65,9 @@ long as one metadata server is down during an upgrade.
 **The limits hold.** A rollback of all three replicas leaves exactly the bytes of a history without the last flush, so only another witness could tell, and the heartbeat is that witness while the leader lives.
 For one surviving replica, an interrupted write and damage to an acknowledged one leave the same bytes, so the wait is right.
 
+**One case is open.** A payload that is forged with the file id and the current epoch passes for a packet once the outer header is damaged. Release 0.3.0 survived one damaged byte there, by the heuristics that are gone.
+A secret per lease in the header's checksum would close that gap, and needs another header field in every stored replica.
+
 ## Version 1
 
 Only the next header confirms a length, and there is no search. That returns no nested packet, but a damaged length or offset hides the packets up to the next index entry, and in a scan all later ones.

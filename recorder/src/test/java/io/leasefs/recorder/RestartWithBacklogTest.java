@@ -8,9 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.leasefs.testkit.Clips;
+import io.leasefs.testkit.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -119,6 +121,46 @@ class RestartWithBacklogTest extends SimulatedRecorder {
                 .singleElement()
                 .satisfies(file -> assertThat(file.size() % 188).isZero());
         assertThat(decodeAllFiles()).hasSizeGreaterThan(50).isSubsetOf(decodeFrames(clip));
+    }
+
+    @Test
+    @ExpectedFailure("the names of the files do not sort in input order")
+    void keepsOrderOfMp4FilesThroughCrashesStopsAndDelayedUploads() throws Exception {
+        recordThroughShortOutages(ABSOLUTE_MP4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {MPEG_TS, FRAGMENTED_MP4 + " -frag_duration 200000", MATROSKA})
+    void keepsEachFrameOnceThroughCrashesStopsAndDelayedUploads(String format) throws Exception {
+        recordThroughShortOutages(format);
+    }
+
+    /** The cluster is unreachable in a third of the steps. */
+    private void recordThroughShortOutages(String format) throws Exception {
+        byte[] clip = Clips.encodeClip(CLIP_SECONDS, H264_AND_AAC + format);
+        host.spoolBytes = 1 << 20;
+        restartRecorder();
+        var random = new Random(1);
+        for (int step = 0; step < STEP_COUNT; step++) {
+            if (random.nextInt(3) > 0) {
+                endOutage();
+            } else {
+                startOutage();
+            }
+            addStep(clip, step);
+            if (step == 60) {
+                host.requestStop();
+            }
+            if (host.hasExited()) {
+                restartAfterExit();
+            } else if ((step < 60 || step > 100) && random.nextInt(20) == 0) {
+                restartRecorder();
+            }
+        }
+        finishRecording();
+
+        assertThat(readRecordings()).hasSizeGreaterThan(3);
+        assertThat(decodeAllFiles()).isEqualTo(decodeFrames(clip));
     }
 
     private byte[] crashInOutage(String format) throws Exception {

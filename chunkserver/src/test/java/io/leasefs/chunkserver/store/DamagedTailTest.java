@@ -13,6 +13,7 @@ import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
 import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ReplicaDamage;
+import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.SimulatedDisk;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -360,6 +361,17 @@ final class DamagedTailTest {
     @Test
     void ignoresPacketInPayloadOfPacketWithDestroyedHeader() throws IOException {
         writeNestedPacket(StoreType.FILE, true);
+
+        assertNestedPacketIsIgnored(loadWithBytes(packetPosition, new byte[Packets.HEADER_BYTES]));
+    }
+
+    @Test
+    @ExpectedFailure("no checksum distinguishes a payload that was forged for the replica's own lease")
+    void ignoresForgedPacketOfOwnEpochAfterDamageToOuterHeader() throws IOException {
+        UnsealedReplica replica = createReplica(StoreType.FILE);
+        appendPacket(replica, createRandomBytes(FIRST_PAYLOAD_BYTES), false);
+        byte[] forgedPacket = encodePacket(FIRST_PAYLOAD_BYTES, createRandomBytes(4), true);
+        locatePacket(StoreType.FILE, appendPacket(replica, forgedPacket, true));
 
         assertNestedPacketIsIgnored(loadWithBytes(packetPosition, new byte[Packets.HEADER_BYTES]));
     }
