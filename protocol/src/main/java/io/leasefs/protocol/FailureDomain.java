@@ -1,0 +1,58 @@
+package io.leasefs.protocol;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableList;
+import java.util.List;
+
+/**
+ * A path of nested failure domains, outermost first, such as {@code building-1/rack-7}. The servers of one domain can
+ * fail together. A path of one level is a rack, and the empty path is the whole cluster.
+ */
+public record FailureDomain(ImmutableList<String> levels) {
+    public static final FailureDomain ROOT = new FailureDomain(ImmutableList.of());
+
+    private static final Splitter LEVEL_SPLITTER = Splitter.on('/').omitEmptyStrings();
+
+    /** Accepts any text. Empty levels are ignored, so {@code /a//b/} equals {@code a/b}. */
+    public static FailureDomain parse(String path) {
+        return new FailureDomain(ImmutableList.copyOf(LEVEL_SPLITTER.split(path)));
+    }
+
+    /** Returns the innermost domain that contains all {@code domains}, or {@link #ROOT} if there are none. */
+    public static FailureDomain findCommonAncestor(List<FailureDomain> domains) {
+        FailureDomain ancestor = domains.isEmpty() ? ROOT : domains.get(0);
+        for (FailureDomain domain : domains) {
+            ancestor = ancestor.getAncestor(ancestor.countSharedLevels(domain));
+        }
+        return ancestor;
+    }
+
+    public int getDepth() {
+        return levels.size();
+    }
+
+    /** Returns the domain of the first {@code depth} levels, or this one if it has no more. */
+    public FailureDomain getAncestor(int depth) {
+        return depth >= levels.size() ? this : new FailureDomain(levels.subList(0, depth));
+    }
+
+    /** Returns the number of equal leading levels. The lower it is, the less likely both domains fail together. */
+    public int countSharedLevels(FailureDomain other) {
+        int maxCount = Math.min(levels.size(), other.levels.size());
+        int count = 0;
+        while (count < maxCount && levels.get(count).equals(other.levels.get(count))) {
+            count++;
+        }
+        return count;
+    }
+
+    /** Returns whether {@code other} is this domain or lies within it. */
+    public boolean contains(FailureDomain other) {
+        return countSharedLevels(other) == levels.size();
+    }
+
+    @Override
+    public String toString() {
+        return String.join("/", levels);
+    }
+}
