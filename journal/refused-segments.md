@@ -24,8 +24,18 @@ recorded: its player gets 404, which is no wrong answer.
 
 **Replacing a segment** takes WebDAV's `Overwrite: T`. A query parameter would not reach the segments, or would end up in the playlist.
 
-## Open: the rule is wrong in both directions
+## The first rule was wrong in both directions
 
-An independent test with real HLS jobs found two cases. A segment that is refused for a missing permission or a hold is not recorded, so its
-playlist is accepted. And a refusal names no job, so a second job's refused segment blocks the playlist of the live job that stored it.
-The record must name the uploader, and cover every reason. A token is not enough, because two jobs often share one. Both have an expected failure.
+An independent test with real HLS jobs found two cases. A segment that was refused for a missing permission or a hold was not recorded, so its
+playlist was accepted. And a refusal named no job, so a second job's refused segment blocked the playlist of the live job that had stored it.
+
+Now every failed creation at an existing file is recorded, with a job id. A denied request never reaches the log, so the gateway repeats a
+denied overwrite as a plain creation. That also stores the segments with new names, which a `record` token lost before.
+
+| What identifies a job | Result |
+|---|---|
+| The client's address | Two proxies would split one job in two, and its manifest would be accepted over its refused segments |
+| A named segment without a refusal, which existed at the refusal and whose creation order agrees with the playlist | Handles a retry, and equal credentials. But it infers from an absent record: one segment that an outage kept from the leader would admit a mixed playlist. It also fails for DASH templates |
+| **A hash of the token and the Basic user name** | Chosen. The recipe has a random user name |
+
+Two jobs with equal credentials, and a retry, still stop the playlist. That is a refusal, never a mixed playlist, and it is a known issue.

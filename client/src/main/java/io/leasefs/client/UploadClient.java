@@ -56,10 +56,11 @@ public final class UploadClient {
                 .setDelete(Delete.newBuilder().setPath(path).setPrecondition(precondition)));
     }
 
-    /** Returns the paths in and below a directory whose present file has caused the refusal of a later creation. */
-    public List<String> listRefusedCreations(String directoryPath) throws IOException {
+    /** Returns the paths in and below a directory whose present file has caused the refusal of a creation with {@code jobId}. */
+    public List<String> listRefusedCreations(long jobId, String directoryPath) throws IOException {
         var paths = new ArrayList<String>();
-        ListRefusedCreations.Builder request = ListRefusedCreations.newBuilder().setDirectoryPath(directoryPath);
+        ListRefusedCreations.Builder request =
+                ListRefusedCreations.newBuilder().setJobId(jobId).setDirectoryPath(directoryPath);
         do {
             RefusedCreationPage page = waitForResult(client.getMetadata()
                             .callLeader(MetadataRequest.newBuilder().setListRefusedCreations(request)))

@@ -8,6 +8,7 @@ import io.leasefs.protocol.security.Permission;
 import io.leasefs.testkit.ExpectedFailure;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.util.Base64;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -85,7 +86,6 @@ class RefusedSegmentTest extends EmbeddedGatewayTestCase {
     }
 
     @Test
-    @ExpectedFailure("the leader records only a refusal with ALREADY_EXISTS")
     void refusesManifestAfterOverwriteWithoutPermission() throws Exception {
         runFirstJob("a.m3u8", "0.ts");
         String authorization = "Bearer "
@@ -101,7 +101,6 @@ class RefusedSegmentTest extends EmbeddedGatewayTestCase {
     }
 
     @Test
-    @ExpectedFailure("a refusal does not name the job whose segment was refused")
     void acceptsManifestOfFirstJobAfterRefusalOfSecondJob() throws Exception {
         runFirstJob("a.m3u8", "0.ts");
         String secondToken = gateway.client
@@ -112,6 +111,57 @@ class RefusedSegmentTest extends EmbeddedGatewayTestCase {
                 "the segment was not refused");
 
         assertThat(getStatusCode(createUpload("a.m3u8", "0.ts"))).isEqualTo(201);
+    }
+
+    @Test
+    void storesNewSegmentDespiteOverwriteWithoutPermission() throws Exception {
+        String token = gateway.client
+                .createToken("new-job", Set.of(Permission.RECORD), List.of(directory))
+                .revealText();
+
+        assertThat(getStatusCode(createUpload("0.ts", "new")
+                        .header("Overwrite", "T")
+                        .setHeader("Authorization", "Bearer " + token)))
+                .isEqualTo(201);
+        assertThat(readText("0.ts")).isEqualTo("new");
+    }
+
+    @Test
+    void refusesManifestAfterOverwriteOfHeldSegment() throws Exception {
+        runFirstJob("a.m3u8", "0.ts");
+        gateway.client.placeHold(directory + "/0.ts", "evidence");
+        assertThat(getStatusCode(createUpload("0.ts", "new").header("Overwrite", "T")))
+                .isNotEqualTo(201);
+
+        assertThat(getStatusCode(createUpload("a.m3u8", "0.ts"))).isEqualTo(409);
+    }
+
+    @Test
+    void distinguishesJobsOfOneTokenByUserName() throws Exception {
+        String token = gateway.client
+                .createToken("shared", Set.of(Permission.RECORD), List.of(directory))
+                .revealText();
+        assertThat(uploadAsUser("first", token, "0.ts")).isEqualTo(201);
+        assertThat(uploadAsUser("second", token, "0.ts")).isEqualTo(409);
+        assertThat(uploadAsUser("third", token, "0.ts")).isEqualTo(409);
+
+        assertThat(uploadAsUser("second", token, "a.m3u8")).isEqualTo(409);
+        assertThat(uploadAsUser("third", token, "a.m3u8")).isEqualTo(409);
+        assertThat(uploadAsUser("first", token, "a.m3u8")).isEqualTo(201);
+    }
+
+    @Test
+    @ExpectedFailure("a repeated segment is indistinguishable from that of a second job with the same credentials")
+    void acceptsManifestAfterJobRepeatsItsSegment() throws Exception {
+        runFirstJob("a.m3u8", "0.ts");
+        checkState(getStatusCode(createUpload("0.ts", "old")) == 409, "the segment was not refused");
+
+        assertThat(getStatusCode(createUpload("a.m3u8", "0.ts"))).isEqualTo(201);
+    }
+
+    private int uploadAsUser(String userName, String token, String name) throws Exception {
+        String credentials = Base64.getEncoder().encodeToString((userName + ":" + token).getBytes(UTF_8));
+        return getStatusCode(createUpload(name, "0.ts").setHeader("Authorization", "Basic " + credentials));
     }
 
     private void runFirstJob(String manifestName, String segmentName) throws Exception {

@@ -3,7 +3,9 @@ package io.leasefs.gateway.upload;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import com.google.common.hash.Hashing;
 import io.leasefs.client.LeaseFsClient;
+import io.leasefs.http.HttpExchange;
 import io.leasefs.http.HttpStatusException;
 import io.leasefs.http.UrlPaths;
 import io.leasefs.protocol.error.LeaseFsException;
@@ -19,7 +21,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.eclipse.jetty.http.HttpStatus;
 
-/** Checks that one upload of a manifest names no segment whose upload was refused, because another file has its path. */
+/** Checks that one upload of a manifest names no segment whose upload by the same job was refused, because another file has its path. */
 final class RefusedSegments {
     /** A larger manifest counts as naming every refused segment. */
     private static final int MAX_MANIFEST_BYTES = 16 << 20;
@@ -47,13 +49,20 @@ final class RefusedSegments {
                 .toList();
     }
 
-    /** Asks the leader for the refused segments in and below the directory of {@code manifestPath}. */
-    static RefusedSegments fetchSegments(LeaseFsClient client, String manifestPath) throws IOException {
+    /** Returns a hash of the token and user name. Nothing else in ffmpeg's requests distinguishes two jobs. */
+    static long getJobId(HttpExchange exchange) {
+        return Hashing.sha256()
+                .hashString(exchange.getHeader("Authorization"), UTF_8)
+                .asLong();
+    }
+
+    /** Asks the leader for the job's refused segments in and below the directory of {@code manifestPath}. */
+    static RefusedSegments fetchSegments(LeaseFsClient client, long jobId, String manifestPath) throws IOException {
         try {
             return new RefusedSegments(
                     manifestPath,
                     client.getUploadClient()
-                            .listRefusedCreations(manifestPath.substring(0, manifestPath.lastIndexOf('/') + 1)));
+                            .listRefusedCreations(jobId, manifestPath.substring(0, manifestPath.lastIndexOf('/') + 1)));
         } catch (LeaseFsException error) {
             // A leader of release 0.3.0 does not know the request. A token for the manifest alone uploads no segment.
             if (error.getCode() == ErrorCode.INVALID_ARGUMENT || error.getCode() == ErrorCode.PERMISSION_DENIED) {
@@ -78,7 +87,7 @@ final class RefusedSegments {
         if (path.isPresent()) {
             throw new HttpStatusException(
                     HttpStatus.CONFLICT_409,
-                    "%s names %s, whose upload was refused because that file exists; use a new directory, delete the old segments, or send \"Overwrite: T\""
+                    "%s names %s, whose upload was refused because that file exists; use a new directory, delete the old segments, or send \"Overwrite: T\" with the write permission"
                             .formatted(manifestPath, getDirectory() + path.get()));
         }
     }

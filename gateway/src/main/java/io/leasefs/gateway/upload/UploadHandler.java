@@ -8,6 +8,7 @@ import io.leasefs.http.HttpStatusException;
 import io.leasefs.http.RequestConditions;
 import io.leasefs.protocol.Manifests;
 import io.leasefs.protocol.error.AlreadyExistsException;
+import io.leasefs.protocol.error.PermissionDeniedException;
 import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.Precondition;
 import java.io.IOException;
@@ -63,8 +64,10 @@ public final class UploadHandler {
         boolean isLive = exchange.getHeader("Content-Length").isEmpty();
         try (RecentUploads.Entry entry = recentUploads.addUpload(path)) {
             exchange.getArrival().confirmArrival();
-            CreateFile.Builder request =
-                    createRequest(path).setPublishOnClose(!isLive).setKeepIncomplete(!isLive);
+            CreateFile.Builder request = createRequest(path)
+                    .setJobId(RefusedSegments.getJobId(exchange))
+                    .setPublishOnClose(!isLive)
+                    .setKeepIncomplete(!isLive);
             boolean shouldOverwrite = exchange.getHeader(OVERWRITE_HEADER).equals("T");
             if (new RequestConditions(exchange).hasEditConditions()) {
                 Precondition precondition = EditConditions.evaluateUpload(exchange, client, path);
@@ -75,9 +78,27 @@ public final class UploadHandler {
                     request.setPrecondition(precondition);
                 }
             }
-            UploadWriter writer = createWriter(exchange, client, request.setOverwrite(shouldOverwrite));
+            UploadWriter writer =
+                    shouldOverwrite ? replaceFile(exchange, client, request) : createWriter(exchange, client, request);
             entry.startTimeout(exchange.getClocks().pauses());
             return copyBody(exchange, writer, _ -> {}, () -> {});
+        }
+    }
+
+    /**
+     * Without the write permission the upload is a plain creation. That stores a new name, and has the leader record the
+     * refusal of an existing one, which a denied request would not.
+     */
+    private UploadWriter replaceFile(HttpExchange exchange, LeaseFsClient client, CreateFile.Builder request)
+            throws IOException {
+        try {
+            return createWriter(exchange, client, request.setOverwrite(true));
+        } catch (PermissionDeniedException denial) {
+            try {
+                return createWriter(exchange, client, request.setOverwrite(false));
+            } catch (AlreadyExistsException _) {
+                throw denial;
+            }
         }
     }
 
@@ -86,7 +107,7 @@ public final class UploadHandler {
         RefusedSegments refusedSegments;
         try {
             recentUploads.waitForCreations(path);
-            refusedSegments = RefusedSegments.fetchSegments(client, path);
+            refusedSegments = RefusedSegments.fetchSegments(client, RefusedSegments.getJobId(exchange), path);
         } catch (IOException error) {
             writer.abortFile();
             throw error;

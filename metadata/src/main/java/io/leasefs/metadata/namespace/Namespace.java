@@ -18,7 +18,6 @@ import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.DeletionCause;
 import io.leasefs.protocol.wire.Precondition;
-import io.leasefs.protocol.wire.RefusedCreation;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import java.time.Instant;
@@ -276,27 +275,32 @@ public final class Namespace {
 
     /** Checks that a file can be created at the path of {@code request}, and records a refusal because of another file. */
     Target findFileTarget(CreateFile request) throws LeaseFsException {
-        FilePath path = FilePath.parse(request.getPath());
-        Target target = findTarget(path, request.getCreateParents());
-        if (request.hasPrecondition()) {
-            checkPrecondition(path, target.inode(), request.getPrecondition());
-        }
-        if (target.inode() != null && !request.getOverwrite() && !request.getReplaceManifest()) {
+        Target target = findTarget(FilePath.parse(request.getPath()), request.getCreateParents());
+        try {
+            checkFileTarget(request, target);
+            return target;
+        } catch (LeaseFsException error) {
             if (logFormatVersion >= LogFormat.VERSION_8 && target.inode() instanceof FileInode file) {
-                refusedCreations.addRecord(RefusedCreation.newBuilder()
-                        .setPath(path.toString())
-                        .setFileId(file.id())
-                        .build());
+                refusedCreations.recordRefusal(request.getJobId(), target.path(), file);
             }
-            throw createAlreadyExists(path);
+            throw error;
+        }
+    }
+
+    private void checkFileTarget(CreateFile request, Target target) throws LeaseFsException {
+        if (request.hasPrecondition()) {
+            checkPrecondition(target.path(), target.inode(), request.getPrecondition());
+        }
+        if (target.inode() == null) {
+            return;
+        }
+        if (!request.getOverwrite() && !request.getReplaceManifest()) {
+            throw createAlreadyExists(target.path());
         }
         if (target.inode() instanceof DirectoryInode) {
-            throw LeaseFsException.create(IS_DIRECTORY, "%s is a directory", path);
+            throw LeaseFsException.create(IS_DIRECTORY, "%s is a directory", target.path());
         }
-        if (target.inode() != null) {
-            holds.checkNotHeld(target.inode());
-        }
-        return target;
+        holds.checkNotHeld(target.inode());
     }
 
     static void checkPrecondition(FilePath path, @Nullable Inode inode, Precondition expected) throws LeaseFsException {

@@ -12,6 +12,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RefusedCreationsTest {
+    private static final long JOB_ID = 7;
+
     private final StateDriver driver = new StateDriver(LogFormat.VERSION_7);
 
     RefusedCreationsTest() throws IOException {}
@@ -50,14 +52,16 @@ class RefusedCreationsTest {
     private void createTwice(String path) throws IOException {
         driver.createFile(path, 0);
         assertThat(driver.applyRequest(EditRequest.newBuilder()
-                                .setCreate(CreateFile.newBuilder().setPath(path)))
+                                .setCreate(
+                                        CreateFile.newBuilder().setJobId(JOB_ID).setPath(path)))
                         .hasFailure())
                 .isTrue();
     }
 
     private List<String> listPaths(String directoryPath) throws IOException {
         var paths = new ArrayList<String>();
-        ListRefusedCreations.Builder request = ListRefusedCreations.newBuilder().setDirectoryPath(directoryPath);
+        ListRefusedCreations.Builder request =
+                ListRefusedCreations.newBuilder().setJobId(JOB_ID).setDirectoryPath(directoryPath);
         do {
             RefusedCreationPage page =
                     driver.getState().getNamespace().getRefusedCreations().listPaths(request.build());
