@@ -16,7 +16,7 @@ Two facts were guessed, because nothing had recorded them:
 
 | Field | Why | Rejected |
 |---|---|---|
-| header CRC32C | confirms a length without the payload, and makes the next two fields evidence although the payload is invalid | |
+| header checksum, now [a tag](#the-tag) | confirms a length without the payload, and makes the next two fields evidence although the payload is invalid | |
 | lease epoch | a byte never changes within an epoch, so a packet with the replica's file id and epoch is right wherever a search finds it | a salt per replica: hedges and copies store one packet unchanged in several chunks, and `sendfile` needs the stored bytes |
 | last acknowledged flush point | a later packet proves that a hole was acknowledged. It is also a known flush point, so a recovery can end there if the packet with the flag is lost | a sequence number, which shows a hole but not that anyone relied on it |
 | capture time, with two flags | see below | an optional field of 8 bytes: a second header length would enter the send window, the batch's capacity and the scan, to save 0.012% of a full packet |
@@ -65,8 +65,20 @@ long as one metadata server is down during an upgrade.
 **The limits hold.** A rollback of all three replicas leaves exactly the bytes of a history without the last flush, so only another witness could tell, and the heartbeat is that witness while the leader lives.
 For one surviving replica, an interrupted write and damage to an acknowledged one leave the same bytes, so the wait is right.
 
-**One case is open.** A payload that is forged with the file id and the current epoch passes for a packet once the outer header is damaged. Release 0.3.0 survived one damaged byte there, by the heuristics that are gone.
-A secret per lease in the header's checksum would close that gap, and needs another header field in every stored replica.
+## The tag
+
+The first header had a plain CRC32C, and relied on the epoch alone. That was a wrong guess: an ETag shows the file id and the epoch, so a payload's author could forge a packet that
+passed once the outer header was damaged. Release 0.3.0 had survived one damaged byte there, by the heuristics that are gone.
+
+| Option | Verdict |
+|---|---|
+| a random value per lease in every header | every reader sees it, and it must reach each replica header, fence result and copy command |
+| the writer splits a packet inside anything that looks like a header | needs no secret, but scans every payload byte, and a forged header can still end inside the next real one, whose CRC the author controls |
+| a stricter scan | a forged chain that covers the last packet has the same bytes as a real history |
+| **each store replaces the header's CRC by a keyed hash** | chosen |
+
+The packet's CRC now skips those four bytes, so stored bytes still go to readers unchanged, and a copy gets the tags of its new disk. The key is a value that the store already kept. CRC32C is
+linear and would reveal the key to a reader, so the hash is SipHash. It covers the position, or an author could repeat a real header with another payload of the same CRC.
 
 ## Version 1
 

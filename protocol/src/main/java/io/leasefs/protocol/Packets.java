@@ -1,5 +1,7 @@
 package io.leasefs.protocol;
 
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.netty.buffer.ByteBuf;
@@ -10,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * resends it to another chunk unchanged. All packets of a lease have one version. Integers are big-endian.
  *
  * <pre>
- *  0  u32  CRC32C of all following bytes of the packet
+ *  0  u32  CRC32C of all following bytes of the packet, except the tag
  *  4  u8   flags; bit 0: the end of this packet is a flush point; bit 1: version 2;
  *          with a capture time, bit 2: key frame, bit 3: discontinuity
  *  5  u24  payload length, at most MAX_PAYLOAD_BYTES; 0 only with a flush point
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * 24  u64  the writer's lease epoch
  * 32  u64  capture time in microseconds, or 0
  * 40  u32  file offset minus the writer's last acknowledged flush point; all ones if that is 0 or too distant
- * 44  u32  CRC32C of bytes 4 to 43
+ * 44  u32  tag: a store overwrites it with a keyed hash of bytes 4 to 43, and every receiver ignores it
  * 48       payload
  * </pre>
  *
@@ -52,13 +54,16 @@ public final class Packets {
 
     public static final int VERSION_2_FLAG = 2;
 
-    private static final int FLAGS_INDEX = 4;
+    /** The index of the first byte that the CRC32C and the tag cover. */
+    public static final int FLAGS_INDEX = 4;
+
+    public static final int TAG_INDEX = 44;
+
     private static final int FILE_ID_INDEX = 8;
     private static final int OFFSET_INDEX = 16;
     private static final int EPOCH_INDEX = 24;
     private static final int CAPTURE_TIME_INDEX = 32;
     private static final int UNACKNOWLEDGED_BYTES_INDEX = 40;
-    private static final int HEADER_CHECKSUM_INDEX = 44;
 
     private static final int FLUSH_FLAG = 1;
 
@@ -82,7 +87,7 @@ public final class Packets {
             buffer.setLong(index + EPOCH_INDEX, header.epoch());
             buffer.setLong(index + CAPTURE_TIME_INDEX, time == null ? 0 : time.epochMicros());
             buffer.setInt(index + UNACKNOWLEDGED_BYTES_INDEX, (int) Math.min(unacknowledgedBytes, UNKNOWN_BYTE_COUNT));
-            buffer.setInt(index + HEADER_CHECKSUM_INDEX, computeHeaderChecksum(buffer, index));
+            buffer.setInt(index + TAG_INDEX, 0);
         }
         buffer.setInt(index, computeChecksum(buffer, index));
     }
@@ -155,8 +160,7 @@ public final class Packets {
     }
 
     /**
-     * Returns whether a whole header with valid fields lies between {@code index} and the writer index. Only version 2
-     * has a checksum for them, so a header of version 1 may still be damaged.
+     * Returns whether a whole header with valid fields lies between {@code index} and the writer index. It may still be damaged.
      */
     public static boolean hasValidHeader(ByteBuf buffer, int index) {
         int availableBytes = buffer.writerIndex() - index;
@@ -177,9 +181,7 @@ public final class Packets {
                         || (getEpoch(buffer, index) != NO_EPOCH
                                 && (getAcknowledgedFlushPoint(buffer, index) > 0
                                         || buffer.getUnsignedInt(index + UNACKNOWLEDGED_BYTES_INDEX)
-                                                == UNKNOWN_BYTE_COUNT)
-                                && buffer.getInt(index + HEADER_CHECKSUM_INDEX)
-                                        == computeHeaderChecksum(buffer, index)));
+                                                == UNKNOWN_BYTE_COUNT)));
     }
 
     /** Returns whether the whole packet lies below the writer index and matches its CRC32C. Its header must be valid. */
@@ -238,13 +240,16 @@ public final class Packets {
         return hasFlag(buffer, index, VERSION_2_FLAG) ? buffer.getLong(index + CAPTURE_TIME_INDEX) : 0;
     }
 
-    private static int computeHeaderChecksum(ByteBuf buffer, int index) {
-        return Crc32c.computeChecksum(buffer.nioBuffers(index + FLAGS_INDEX, HEADER_CHECKSUM_INDEX - FLAGS_INDEX));
-    }
-
     private static int computeChecksum(ByteBuf buffer, int index) {
-        return Crc32c.computeChecksum(
-                buffer.nioBuffers(index + FLAGS_INDEX, getPacketLength(buffer, index) - FLAGS_INDEX));
+        var checksum = new CRC32C();
+        int coveredHeaderBytes = Math.min(getHeaderLength(buffer, index), TAG_INDEX) - FLAGS_INDEX;
+        for (ByteBuffer part : buffer.nioBuffers(index + FLAGS_INDEX, coveredHeaderBytes)) {
+            checksum.update(part);
+        }
+        for (ByteBuffer part : buffer.nioBuffers(getPayloadIndex(buffer, index), getPayloadLength(buffer, index))) {
+            checksum.update(part);
+        }
+        return (int) checksum.getValue();
     }
 
     private static LeaseFsException createMismatch(long fileId, String problem) {

@@ -28,7 +28,8 @@ public non-sealed interface UnsealedReplica extends StoredReplica {
     boolean isFailed();
 
     /**
-     * Queues verified packets that continue the earlier ones, and takes ownership of one reference to {@code packets}.
+     * Queues verified packets that continue the earlier ones, and takes ownership of one reference to {@code packets},
+     * whose tags it overwrites.
      * Packets that arrive during a sync share the next one. All calls on a replica pass the same listener.
      */
     void appendPackets(ByteBuf packets, AppendListener listener);

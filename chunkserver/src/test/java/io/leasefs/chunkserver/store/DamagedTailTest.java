@@ -366,7 +366,6 @@ final class DamagedTailTest {
     }
 
     @Test
-    @ExpectedFailure("no checksum distinguishes a payload that was forged for the replica's own lease")
     void ignoresForgedPacketOfOwnEpochAfterDamageToOuterHeader() throws IOException {
         UnsealedReplica replica = createReplica(StoreType.FILE);
         appendPacket(replica, createRandomBytes(FIRST_PAYLOAD_BYTES), false);
@@ -374,6 +373,19 @@ final class DamagedTailTest {
         locatePacket(StoreType.FILE, appendPacket(replica, forgedPacket, true));
 
         assertNestedPacketIsIgnored(loadWithBytes(packetPosition, new byte[Packets.HEADER_BYTES]));
+    }
+
+    /** A reader sees stored tags, and can build another payload with the same CRC32C. */
+    @Test
+    void ignoresStoredPacketThatIsRepeatedInPayload() throws IOException {
+        UnsealedReplica replica = createReplica(StoreType.FILE);
+        appendPacket(replica, createRandomBytes(FIRST_PAYLOAD_BYTES), false);
+        byte[] storedPacket = appendPacket(replica, createRandomBytes(4), true);
+        appendPacket(replica, storedPacket, true);
+        locatePacket(StoreType.FILE, storedPacket);
+
+        assertNestedPacketIsIgnored(
+                loadWithBytes(packetPosition, new byte[storedPacket.length + Packets.HEADER_BYTES]));
     }
 
     @Test
@@ -398,13 +410,16 @@ final class DamagedTailTest {
         int holeCount = Packets.MAX_CHUNK_PACKET_COUNT / 2;
         int packetBytes = Packets.HEADER_BYTES + 1;
         UnsealedReplica replica = createReplica(StoreType.FILE);
-        byte[] firstPacket = appendPacket(replica, createRandomBytes(1), true);
-        locatePacket(StoreType.FILE, firstPacket);
         ByteBuf packets = Unpooled.wrappedBuffer(new byte[2 * holeCount * packetBytes]);
         for (int offset = 0; offset < 2 * holeCount; offset++) {
             Packets.setHeader(
                     packets, offset * packetBytes, new PacketHeader(TestPackets.FILE_ID, epoch, offset, 1, true));
-            packets.setByte(offset * packetBytes + Packets.HEADER_BYTES, 1 - offset % 2);
+        }
+        replica.appendPackets(packets.retain(), fixture);
+        fixture.waitUntil(() -> replica.getDurable().getEndOffset() == 2 * holeCount);
+        locatePacket(StoreType.FILE, Arrays.copyOf(packets.array(), packetBytes));
+        for (int offset = 0; offset < 2 * holeCount; offset += 2) {
+            packets.setByte(offset * packetBytes + Packets.HEADER_BYTES, 1);
         }
 
         assertThat(loadWithBytes(packetPosition, packets.array()).getDamage().getLaterExtentsCount())
@@ -462,7 +477,7 @@ final class DamagedTailTest {
                 .contains((long) FIRST_PAYLOAD_BYTES);
     }
 
-    /** The second packet's payload starts with an intact packet of the same file and offset, from another lease. */
+    /** The second packet's payload starts with an intact packet of the same file, lease and offset. */
     private void writeNestedPacket(StoreType storeType, boolean hasNextPacket) {
         UnsealedReplica replica = createReplica(storeType);
         appendPacket(replica, createRandomBytes(FIRST_PAYLOAD_BYTES), false);
@@ -472,7 +487,7 @@ final class DamagedTailTest {
                 0,
                 new PacketHeader(
                         TestPackets.FILE_ID,
-                        epoch == Packets.NO_EPOCH ? epoch : epoch - 1,
+                        epoch,
                         FIRST_PAYLOAD_BYTES,
                         4,
                         true));
@@ -498,7 +513,7 @@ final class DamagedTailTest {
     /** Returns the bytes of the packet, once it is durable. */
     private byte[] appendPacket(UnsealedReplica replica, byte[] payload, boolean isFlushPoint) {
         byte[] bytes = encodePacket(replica.getDurable().getEndOffset(), payload, isFlushPoint);
-        ByteBuf packet = Unpooled.copiedBuffer(bytes);
+        ByteBuf packet = Unpooled.wrappedBuffer(bytes);
         int reportCount = fixture.durableReports.size();
         replica.appendPackets(packet, fixture);
         fixture.waitUntil(() -> fixture.durableReports.size() > reportCount);

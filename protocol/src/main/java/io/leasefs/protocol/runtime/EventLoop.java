@@ -20,6 +20,11 @@ public interface EventLoop extends Executor {
     /** Returns the random source. Only the loop's thread may use it. */
     RandomGenerator getRandom();
 
+    /** Returns a source for secrets, which the values of {@link #getRandom} do not reveal. A simulation has no secrets. */
+    default RandomGenerator getSecretRandom() {
+        return getRandom();
+    }
+
     /** Runs {@code task} on this loop after {@code delayNanos}. Only the loop's thread may call it. */
     Timer schedule(long delayNanos, Runnable task);
 

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An {@link EventLoop} on a Netty I/O thread, with the system's clocks. */
 final class NettyEventLoop implements EventLoop {
+    private static final SecureRandom SECRET_RANDOM = new SecureRandom();
+
     static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
 
     private final IoEventLoop ioLoop;
@@ -53,9 +55,14 @@ final class NettyEventLoop implements EventLoop {
     public RandomGenerator getRandom() {
         if (random == null) {
             // Ids drawn here must differ between processes that start at the same instant.
-            random = new SplittableRandom(new SecureRandom().nextLong());
+            random = new SplittableRandom(SECRET_RANDOM.nextLong());
         }
         return random;
+    }
+
+    @Override
+    public RandomGenerator getSecretRandom() {
+        return SECRET_RANDOM;
     }
 
     @Override

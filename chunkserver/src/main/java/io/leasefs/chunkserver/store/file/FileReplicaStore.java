@@ -58,7 +58,6 @@ public final class FileReplicaStore implements ReplicaStore {
 
     private final FailedBlocks failedBlocks = new FailedBlocks();
     private final StoppableLoop maintenanceLoop;
-    private long lastSerialNumber;
 
     /** @param maxOpenFiles beyond this many, a replica opens and closes its file for each sync */
     public FileReplicaStore(EventLoop loop, ByteBufAllocator allocator, AttachedDisk attachedDisk, int maxOpenFiles) {
@@ -109,10 +108,10 @@ public final class FileReplicaStore implements ReplicaStore {
         maintenanceLoop.stopTimers();
     }
 
-    PacketReader openReader(String path, StoredReplica replica) throws IOException {
+    PacketReader openReader(String path, StoredReplica replica, long serialNumber) throws IOException {
         try {
             return new PacketReader(
-                    allocator, disk.openFile(path), replica.getChunkId(), replica.getPacketEpoch(), failedBlocks);
+                    allocator, disk.openFile(path), replica.getChunkId(), replica.getPacketEpoch(), serialNumber, failedBlocks);
         } catch (IOException e) {
             throw DamagedReplicaException.classifyReadError("cannot open replica file " + path + ": " + e, e);
         }
@@ -125,7 +124,7 @@ public final class FileReplicaStore implements ReplicaStore {
     }
 
     private CompletableFuture<UnsealedReplica> createFile(Kind kind, ReplicaHeader header, Executor appendExecutor) {
-        var fileName = new ReplicaFileName(kind, ++lastSerialNumber, header);
+        var fileName = new ReplicaFileName(kind, loop.getSecretRandom().nextLong(1, Long.MAX_VALUE), header);
         return DiskTasks.submitAction(appendExecutor, loop, () -> {
                     try (DiskFile file = disk.createFile(fileName.getPath())) {
                         // Without a file system journal, a directory sync stores the name but not the inode.
@@ -162,7 +161,6 @@ public final class FileReplicaStore implements ReplicaStore {
             } else if (fileName.kind() == Kind.TEMPORARY) {
                 deleteTemporaryFile(fileName);
             } else {
-                lastSerialNumber = Math.max(lastSerialNumber, fileName.serialNumber());
                 if (fileName.kind().hasPipeline()) {
                     // The previous process may have ended between a failed sync and its truncation.
                     disk.dropCleanPages(fileName.getPath());

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The name of a replica file, which is also the replica's header. A directory listing is therefore the inventory, and
  * a creation or a fence writes no data block. A fence needs only a directory sync, which many of them share.
  *
- * @param serialNumber is unique on the disk, so that two replicas of one chunk never share a name
+ * @param serialNumber is random, so that two replicas of one chunk never share a name. It is also the key of the packets' tags.
  * @param extent that of a sealed replica without a footer, for which a full disk had no space; otherwise null
  */
 record ReplicaFileName(

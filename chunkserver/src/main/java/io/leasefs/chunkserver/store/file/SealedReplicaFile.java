@@ -157,7 +157,7 @@ final class SealedReplicaFile implements SealedReplica {
     }
 
     private synchronized PacketReader openReader() throws IOException {
-        return store.openReader(getPath(), this);
+        return store.openReader(getPath(), this, serialNumber);
     }
 
     private synchronized void renameToCorrupt() throws IOException {

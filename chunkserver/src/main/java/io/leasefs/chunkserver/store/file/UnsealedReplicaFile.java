@@ -35,7 +35,7 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
     private @Nullable DiskFile appendFile;
 
     UnsealedReplicaFile(FileReplicaStore store, ReplicaFileName fileName, Executor appendExecutor) {
-        super(store.loop, store.attachedDisk, fileName.header());
+        super(store.loop, store.attachedDisk, fileName.header(), fileName.serialNumber());
         this.store = store;
         this.appendExecutor = appendExecutor;
         this.serialNumber = fileName.serialNumber();
@@ -148,7 +148,7 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
     }
 
     private synchronized PacketReader openReader() throws IOException {
-        return store.openReader(path, this);
+        return store.openReader(path, this, serialNumber);
     }
 
     private synchronized void renameFile(ReplicaFileName newName) throws IOException {

@@ -20,7 +20,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** Rebuilds the damaged index of a sealed replica from its packets, which may be the only ones left. Methods block. */
-record IndexSalvage(Disk disk, ByteBufAllocator allocator, FailedBlocks failedBlocks, Sealed entry) {
+record IndexSalvage(Disk disk, ByteBufAllocator allocator, long tagKey, FailedBlocks failedBlocks, Sealed entry) {
     private static final int TRAILER_BYTES = 2 * Integer.BYTES;
 
     /** The tag and the length of {@code SealedIndex.extents}. */
@@ -98,6 +98,7 @@ record IndexSalvage(Disk disk, ByteBufAllocator allocator, FailedBlocks failedBl
                 new ExtentReader(disk, entry.serialNumber(), extents),
                 chunkId,
                 seal.getPacketEpoch(),
+ tagKey,
                 failedBlocks)) {
             PacketScan scan = reader.scanDurableBytes(extents.getSizeBytes());
             if (scan.index().entryCount() == 0 || (!isVerified && scan.damage() != null)) {

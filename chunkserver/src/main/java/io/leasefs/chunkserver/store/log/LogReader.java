@@ -49,6 +49,7 @@ final class LogReader {
     private final Disk disk;
     private final ByteBufAllocator allocator;
     private final Catalog catalog;
+    private final long tagKey;
     private final FailedBlocks failedBlocks = new FailedBlocks();
     private final Cache<IndexKey, LoadedIndex> indexesByAddress = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
@@ -57,7 +58,8 @@ final class LogReader {
                     256 + 32 * index.extents().getCount() + 16 * index.packets().entryCount())
             .build();
 
-    LogReader(Disk disk, ByteBufAllocator allocator, Catalog catalog) {
+    LogReader(Disk disk, ByteBufAllocator allocator, Catalog catalog, long tagKey) {
+        this.tagKey = tagKey;
         this.disk = disk;
         this.allocator = allocator;
         this.catalog = catalog;
@@ -157,7 +159,12 @@ final class LogReader {
                 new ExtentReader(disk, entry.serialNumber(), getExtents(entry)),
                 chunkId,
                 packetEpoch,
+                tagKey,
                 failedBlocks);
+    }
+
+    long getTagKey() {
+        return tagKey;
     }
 
     ExtentMap getExtents(CatalogEntry entry) throws IOException {
@@ -183,7 +190,7 @@ final class LogReader {
         } catch (DamagedReplicaException error) {
             if (entry.isCorrupt()) {
                 try {
-                    return new IndexSalvage(disk, allocator, failedBlocks, entry).rebuildIndex();
+                    return new IndexSalvage(disk, allocator, tagKey, failedBlocks, entry).rebuildIndex();
                 } catch (IOException | IllegalArgumentException salvageError) {
                     error.addSuppressed(salvageError);
                 }

@@ -202,7 +202,7 @@ public final class LogReplicaStore implements ReplicaStore {
                 attachedDisk,
                 loadedLog.format(),
                 catalog,
-                new LogReader(attachedDisk.disk(), allocator, catalog),
+                new LogReader(attachedDisk.disk(), allocator, catalog, loadedLog.format().salt()),
                 writer,
                 new IndexCommitter(writer, catalog.getSegments()),
                 new LongOpenHashSet());

@@ -56,6 +56,7 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
 
     private final EventLoop loop;
     private final AttachedDisk attachedDisk;
+    private final long tagKey;
     private final PacketIndexBuilder indexBuilder = new PacketIndexBuilder();
 
     /** Is not the store's, from which the failures of other replicas could evict the blocks between two scans. */
@@ -85,7 +86,9 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
     /** Null while the replica accepts appends. */
     private @Nullable CompletableFuture<Void> appendsStopped;
 
-    protected AbstractUnsealedReplica(EventLoop loop, AttachedDisk attachedDisk, ReplicaHeader header) {
+    /** @param tagKey a random value that the store keeps for the life of the replica, and never sends */
+    protected AbstractUnsealedReplica(EventLoop loop, AttachedDisk attachedDisk, ReplicaHeader header, long tagKey) {
+        this.tagKey = tagKey;
         this.loop = loop;
         this.attachedDisk = attachedDisk;
         this.header = header;
@@ -280,7 +283,7 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
         return PacketReader.addIntactPackets(
                         indexBuilder,
                         Unpooled.wrappedBuffer(packets),
-                        new PacketFraming(getChunkId().fileId(), getPacketEpoch()))
+                        getFraming(indexBuilder.getPacketBytes()))
                 == packets.remaining();
     }
 
@@ -295,9 +298,13 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
                 .thenRun(() -> inventory.add(this));
     }
 
+    private PacketFraming getFraming(long bufferPosition) {
+        return new PacketFraming(getChunkId().fileId(), getPacketEpoch(), tagKey, bufferPosition);
+    }
+
     private <T> T readWithOwnFailedBlocks(PacketRead<T> read) throws IOException {
         return readStoredPackets(reader -> read.readFrom(new PacketReader(
-                reader.allocator(), reader.file(), reader.chunkId(), reader.packetEpoch(), failedBlocks)));
+                reader.allocator(), reader.file(), reader.chunkId(), reader.packetEpoch(), tagKey, failedBlocks)));
     }
 
     private PacketScan scanStoredPackets(PacketIndexBuilder builder) throws IOException {
@@ -408,7 +415,10 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
         isWriteUrgent = queue.hasUrgentPackets();
         List<ByteBuf> batch = queue.takePackets(getWriteLimitBytes(isWriteUrgent));
         List<ByteBuffer> sources = new ArrayList<>(batch.size());
+        long position = indexBuilder.getPacketBytes();
         for (ByteBuf packets : batch) {
+            getFraming(position - packets.readerIndex()).setTags(packets);
+            position += packets.readableBytes();
             Collections.addAll(sources, packets.nioBuffers());
         }
         DiskTasks.handleResult(

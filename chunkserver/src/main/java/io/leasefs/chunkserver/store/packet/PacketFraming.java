@@ -1,18 +1,32 @@
 package io.leasefs.chunkserver.store.packet;
 
+import com.google.common.hash.Hashing;
+import io.netty.buffer.ByteBufUtil;
 import io.leasefs.protocol.Packets;
 import io.netty.buffer.ByteBuf;
 import java.util.OptionalInt;
 
 /**
- * Recognizes the packets of one replica among its stored bytes.
+ * Recognizes the packets of one replica in a buffer with its stored bytes.
  *
- * <p>A byte never changes within an epoch. So a packet of version 2 with the replica's file id and epoch has the right bytes
- * wherever a search finds it, even inside another packet's payload. Version 1 has no such proof, and permits no search.
+ * <p>A stored header of version 2 has a tag: a hash of its fields and its position, with a key that never leaves the disk. No payload
+ * can therefore contain a header that passes, and a search may start at any byte. Version 1 has no tag, and permits no search.
  *
  * @param epoch {@link Packets#NO_EPOCH} for version 1
+ * @param bufferPosition the position of the buffer's index 0 among the stored bytes
  */
-record PacketFraming(long fileId, long epoch) {
+record PacketFraming(long fileId, long epoch, long tagKey, long bufferPosition) {
+    private static final int TAGGED_BYTES = Packets.TAG_INDEX - Packets.FLAGS_INDEX;
+
+    /** Sets the tags of the verified packets between the reader index and the writer index. */
+    void setTags(ByteBuf packets) {
+        for (int index = packets.readerIndex();
+                epoch != Packets.NO_EPOCH && index < packets.writerIndex();
+                index += Packets.getPacketLength(packets, index)) {
+            packets.setInt(index + Packets.TAG_INDEX, computeTag(packets, index));
+        }
+    }
+
     int getHeaderLength() {
         return Packets.getHeaderLength(epoch);
     }
@@ -25,12 +39,12 @@ record PacketFraming(long fileId, long epoch) {
         return matchesHeader(buffer, index) && Packets.hasValidPayload(buffer, index);
     }
 
-    /** Returns whether a header of this replica matches its own checksum, which needs version 2. */
+    /** Returns whether a header of this replica matches its tag, which needs version 2. */
     boolean hasIntactHeader(ByteBuf buffer, int index) {
         return epoch != Packets.NO_EPOCH && matchesHeader(buffer, index);
     }
 
-    /** Returns the length of the packet that is known to start at {@code index}, if a checksum or the next header confirms it. */
+    /** Returns the length of the packet that is known to start at {@code index}, if its tag or the next header confirms it. */
     OptionalInt findPacketLength(ByteBuf buffer, int index) {
         boolean isConfirmed = epoch == Packets.NO_EPOCH
                 ? isFollowedByNextHeader(buffer, index) || isIntact(buffer, index)
@@ -44,7 +58,17 @@ record PacketFraming(long fileId, long epoch) {
         return buffer.writerIndex() - index >= getHeaderLength()
                 && Packets.getFileId(buffer, index) == fileId
                 && Packets.hasValidHeader(buffer, index)
-                && Packets.getEpoch(buffer, index) == epoch;
+                && Packets.getEpoch(buffer, index) == epoch
+                && (epoch == Packets.NO_EPOCH || buffer.getInt(index + Packets.TAG_INDEX) == computeTag(buffer, index));
+    }
+
+    private int computeTag(ByteBuf buffer, int index) {
+        return Hashing.sipHash24(tagKey, fileId)
+                .newHasher()
+                .putLong(bufferPosition + index)
+                .putBytes(ByteBufUtil.getBytes(buffer, index + Packets.FLAGS_INDEX, TAGGED_BYTES))
+                .hash()
+                .asInt();
     }
 
     /** A length of 0 proves nothing, because a payload that is a stored replica starts with a header of the same offset. */

@@ -26,15 +26,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses the packets of a stored replica. It trusts no byte that a checksum has not covered. Methods block. */
 public record PacketReader(
-        ByteBufAllocator allocator, ReadableFile file, ChunkId chunkId, long packetEpoch, FailedBlocks failedBlocks)
+        ByteBufAllocator allocator, ReadableFile file, ChunkId chunkId, long packetEpoch, long tagKey, FailedBlocks failedBlocks)
         implements Closeable {
     /** Bounds the time of one read, because a disk can take seconds to give up on a sector. */
     private static final int MAX_FAILED_BLOCK_COUNT = 16;
 
     private record Block(long index, long failureNumber) {}
 
-    PacketFraming getFraming() {
-        return new PacketFraming(chunkId.fileId(), packetEpoch);
+    PacketFraming getFraming(long bufferPosition) {
+        return new PacketFraming(chunkId.fileId(), packetEpoch, tagKey, bufferPosition);
     }
 
     /** Indexes a file of packets that was sealed to {@code extent}. It throws unless all are intact and cover it. */
@@ -79,7 +79,8 @@ public record PacketReader(
         long endOffset = Math.min(offset + length, extentEnd);
         var readError = new AtomicReference<@Nullable IOException>();
         ByteBuf buffer = readBuffer(range.position(), range.lengthBytes(), readError::set);
-        int startIndex = findPacket(buffer, offset);
+        PacketFraming framing = getFraming(range.position());
+        int startIndex = findPacket(buffer, offset, framing);
         if (startIndex < 0) {
             buffer.release();
             throw new DamagedReplicaException(
@@ -89,7 +90,7 @@ public record PacketReader(
         long nextOffset = Packets.getEndOffset(buffer, startIndex);
         int endIndex = startIndex + Packets.getPacketLength(buffer, startIndex);
         while ((nextOffset < endOffset || isEmptyPacket(buffer, endIndex))
-                && getFraming().isIntact(buffer, endIndex)
+                && framing.isIntact(buffer, endIndex)
                 && Packets.getStartOffset(buffer, endIndex) == nextOffset) {
             nextOffset = Packets.getEndOffset(buffer, endIndex);
             endIndex += Packets.getPacketLength(buffer, endIndex);
@@ -108,8 +109,7 @@ public record PacketReader(
     }
 
     /** Returns the index of the intact packet that contains {@code offset}, or -1. {@code buffer} starts with a packet. */
-    private int findPacket(ByteBuf buffer, long offset) {
-        PacketFraming framing = getFraming();
+    private static int findPacket(ByteBuf buffer, long offset, PacketFraming framing) {
         boolean isAtPacketStart = true;
         for (int index = 0;
                 index <= buffer.writerIndex() - framing.getHeaderLength()

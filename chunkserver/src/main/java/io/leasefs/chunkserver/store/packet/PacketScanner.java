@@ -61,12 +61,12 @@ final class PacketScanner {
             ByteBuf buffer = reader.readBuffer(position, lengthBytes, this::recordReadError);
             try {
                 int startLimit = position + lengthBytes == limitBytes ? lengthBytes : lengthBytes - MAX_PACKET_BYTES;
-                position += scanBuffer(buffer, position, startLimit, reader.getFraming());
+                position += scanBuffer(buffer, position, startLimit, reader.getFraming(position));
             } finally {
                 buffer.release();
             }
         }
-        return summarizeScan(classifyTail(reader.getFraming(), limitBytes, evidence), countUnsyncedHoles(evidence));
+        return summarizeScan(classifyTail(reader.getFraming(0), limitBytes, evidence), countUnsyncedHoles(evidence));
     }
 
     /** Ends a scan whose remaining bytes cannot be read at all. */
