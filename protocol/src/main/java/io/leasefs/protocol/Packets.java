@@ -1,10 +1,10 @@
 package io.leasefs.protocol;
 
-import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**

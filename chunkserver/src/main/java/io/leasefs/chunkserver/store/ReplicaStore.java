@@ -33,6 +33,11 @@ public interface ReplicaStore {
      */
     CompletableFuture<UnsealedReplica> createCopy(ReplicaHeader header);
 
+    /** Any thread may call it. */
+    default boolean holdsReplica(StoredReplica replica) {
+        return replica.getStore().equals(this);
+    }
+
     /** Returns whether I/O errors that may still end have hidden replicas or packets from the load. */
     default boolean isInventoryProvisional() {
         return false;

@@ -151,7 +151,8 @@ public final class Volume {
 
     /** Any thread may call it. */
     public boolean holdsReplica(StoredReplica replica) {
-        return replica.getStore().equals(store);
+        ReplicaStore loadedStore = store;
+        return loadedStore != null && loadedStore.holdsReplica(replica);
     }
 
     /** Makes {@code result}, which completes on {@code resultLoop}, fail when this volume does. Any thread may call it. */

@@ -13,7 +13,6 @@ import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
 import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ReplicaDamage;
-import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.SimulatedDisk;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -485,12 +484,7 @@ final class DamagedTailTest {
         Packets.setHeader(
                 Unpooled.wrappedBuffer(payload),
                 0,
-                new PacketHeader(
-                        TestPackets.FILE_ID,
-                        epoch,
-                        FIRST_PAYLOAD_BYTES,
-                        4,
-                        true));
+                new PacketHeader(TestPackets.FILE_ID, epoch, FIRST_PAYLOAD_BYTES, 4, true));
         byte[] packet = appendPacket(replica, payload, true);
         if (hasNextPacket) {
             appendPacket(replica, createRandomBytes(LAST_PAYLOAD_BYTES), true);

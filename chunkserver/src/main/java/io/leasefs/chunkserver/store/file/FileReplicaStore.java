@@ -111,7 +111,12 @@ public final class FileReplicaStore implements ReplicaStore {
     PacketReader openReader(String path, StoredReplica replica, long serialNumber) throws IOException {
         try {
             return new PacketReader(
-                    allocator, disk.openFile(path), replica.getChunkId(), replica.getPacketEpoch(), serialNumber, failedBlocks);
+                    allocator,
+                    disk.openFile(path),
+                    replica.getChunkId(),
+                    replica.getPacketEpoch(),
+                    serialNumber,
+                    failedBlocks);
         } catch (IOException e) {
             throw DamagedReplicaException.classifyReadError("cannot open replica file " + path + ": " + e, e);
         }

@@ -98,7 +98,7 @@ record IndexSalvage(Disk disk, ByteBufAllocator allocator, long tagKey, FailedBl
                 new ExtentReader(disk, entry.serialNumber(), extents),
                 chunkId,
                 seal.getPacketEpoch(),
- tagKey,
+                tagKey,
                 failedBlocks)) {
             PacketScan scan = reader.scanDurableBytes(extents.getSizeBytes());
             if (scan.index().entryCount() == 0 || (!isVerified && scan.damage() != null)) {

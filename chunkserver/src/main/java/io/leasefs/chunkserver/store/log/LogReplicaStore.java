@@ -202,7 +202,11 @@ public final class LogReplicaStore implements ReplicaStore {
                 attachedDisk,
                 loadedLog.format(),
                 catalog,
-                new LogReader(attachedDisk.disk(), allocator, catalog, loadedLog.format().salt()),
+                new LogReader(
+                        attachedDisk.disk(),
+                        allocator,
+                        catalog,
+                        loadedLog.format().salt()),
                 writer,
                 new IndexCommitter(writer, catalog.getSegments()),
                 new LongOpenHashSet());

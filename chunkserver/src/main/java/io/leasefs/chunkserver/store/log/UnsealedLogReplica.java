@@ -32,7 +32,11 @@ final class UnsealedLogReplica extends AbstractUnsealedReplica {
     private final boolean isCopy;
 
     UnsealedLogReplica(LogReplicaStore store, long serialNumber, ReplicaHeader header, boolean isCopy) {
-        super(store.getLog().loop(), store.getLog().attachedDisk(), header, store.getLog().reader().getTagKey());
+        super(
+                store.getLog().loop(),
+                store.getLog().attachedDisk(),
+                header,
+                store.getLog().reader().getTagKey());
         this.store = store;
         this.log = store.getLog();
         this.serialNumber = serialNumber;

@@ -281,9 +281,7 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
      */
     public final boolean preloadPackets(ByteBuffer packets) {
         return PacketReader.addIntactPackets(
-                        indexBuilder,
-                        Unpooled.wrappedBuffer(packets),
-                        getFraming(indexBuilder.getPacketBytes()))
+                        indexBuilder, Unpooled.wrappedBuffer(packets), getFraming(indexBuilder.getPacketBytes()))
                 == packets.remaining();
     }
 

@@ -1,9 +1,9 @@
 package io.leasefs.chunkserver.store.packet;
 
 import com.google.common.hash.Hashing;
-import io.netty.buffer.ByteBufUtil;
 import io.leasefs.protocol.Packets;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import java.util.OptionalInt;
 
 /**

@@ -26,7 +26,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses the packets of a stored replica. It trusts no byte that a checksum has not covered. Methods block. */
 public record PacketReader(
-        ByteBufAllocator allocator, ReadableFile file, ChunkId chunkId, long packetEpoch, long tagKey, FailedBlocks failedBlocks)
+        ByteBufAllocator allocator,
+        ReadableFile file,
+        ChunkId chunkId,
+        long packetEpoch,
+        long tagKey,
+        FailedBlocks failedBlocks)
         implements Closeable {
     /** Bounds the time of one read, because a disk can take seconds to give up on a sector. */
     private static final int MAX_FAILED_BLOCK_COUNT = 16;
