@@ -415,7 +415,7 @@ final class DamagedTailTest {
                     packets, offset * packetBytes, new PacketHeader(TestPackets.FILE_ID, epoch, offset, 1, true));
         }
         replica.appendPackets(packets.retain(), fixture);
-        fixture.waitUntil(() -> replica.getDurable().getEndOffset() == 2 * holeCount);
+        fixture.waitUntil(() -> replica.getDurable().getEndOffset() == 2L * holeCount);
         locatePacket(StoreType.FILE, Arrays.copyOf(packets.array(), packetBytes));
         for (int offset = 0; offset < 2 * holeCount; offset += 2) {
             packets.setByte(offset * packetBytes + Packets.HEADER_BYTES, 1);
