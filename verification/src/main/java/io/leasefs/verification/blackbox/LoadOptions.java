@@ -1,5 +1,7 @@
 package io.leasefs.verification.blackbox;
 
+import io.leasefs.verification.blackbox.fault.RestoreProcedure;
+import java.util.Optional;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.leasefs.verification.blackbox.fault.Fault;
@@ -38,8 +40,12 @@ final class LoadOptions {
         checkArgument(!Files.exists(historyFile), "--history %s exists already", historyFile);
     }
 
-    /** Runs the load until every fault has been undone. */
-    void recordHistory(Path historyFile, ClientFactory clientFactory, ExtraLoad extraLoad, List<Fault> faults)
+    /**
+     * Runs the load until every fault has been undone.
+     *
+     * @param restore if present, a backup and a second period of faults follow, and the load ends without any metadata server
+     */
+    void recordHistory(Path historyFile, ClientFactory clientFactory, ExtraLoad extraLoad, List<Fault> faults, Optional<RestoreProcedure> restore)
             throws IOException, InterruptedException {
         try (History history = new History(historyFile);
                 Load _ = Load.startLoad(history, clientFactory, clientCount, seed, extraLoad)) {
@@ -47,14 +53,28 @@ final class LoadOptions {
             if (!faults.isEmpty()) {
                 ProgressCheck.waitForEveryOperationType(history, "before the first fault");
             }
-            new FaultSchedule(faults, seed, duration).injectFaults(faultConcurrency, step -> {
-                var invocation = history.recordInvocation("faults", Request.forScope(OperationType.FAULT, step));
-                history.recordCompletion(invocation, Response.OK);
-                System.err.printf("%8.3f s  %s%n", invocation.invokeNanos() / 1e9, step);
-            });
-            if (!faults.isEmpty()) {
-                ProgressCheck.waitForEveryOperationType(history, "after the last fault");
+            injectFaults(history, faults, seed);
+            if (restore.isPresent()) {
+                var backup = history.recordInvocation("operator", Request.forScope(OperationType.BACKUP, ""));
+                restore.get().takeBackup();
+                history.recordCompletion(backup, Response.OK);
+                injectFaults(history, faults, seed + 1L);
+                recordFault(history, "destroying every metadata server");
+                restore.get().destroyMetadataServers();
             }
         }
+    }
+
+    private void injectFaults(History history, List<Fault> faults, long scheduleSeed) throws IOException, InterruptedException {
+        new FaultSchedule(faults, scheduleSeed, duration).injectFaults(faultConcurrency, step -> recordFault(history, step));
+        if (!faults.isEmpty()) {
+            ProgressCheck.waitForEveryOperationType(history, "after the last fault");
+        }
+    }
+
+    private static void recordFault(History history, String step) {
+        var invocation = history.recordInvocation("faults", Request.forScope(OperationType.FAULT, step));
+        history.recordCompletion(invocation, Response.OK);
+        System.err.printf("%8.3f s  %s%n", invocation.invokeNanos() / 1e9, step);
     }
 }

@@ -1,5 +1,7 @@
 package io.leasefs.verification.blackbox;
 
+import io.leasefs.verification.blackbox.fault.RestoreProcedure;
+import java.util.Optional;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.leasefs.cli.cluster.ClusterSettings;
@@ -53,6 +55,9 @@ final class LocalCommand extends HistoryCommand {
     @Option(names = "--max-fault-duration", paramLabel = "TIME", description = "Default: 8s.")
     Duration maxFaultDuration = Duration.ofSeconds(8);
 
+    @Option(names = "--restore", description = "Take a backup, repeat the faults, destroy all metadata, and check the restore.")
+    boolean shouldRestore;
+
     @Override
     protected void runCommand() throws IOException, InterruptedException {
         try {
@@ -82,11 +87,15 @@ final class LocalCommand extends HistoryCommand {
         ClientFactory clientFactory = new ClientFactory(
                 ClientConfig.load(cluster.getCluster().getClientConfigFile()), cluster::resolveAddress);
         LocalFaults faults = new LocalFaults(cluster, maxFaultDuration);
+        Optional<RestoreProcedure> restore = shouldRestore ? Optional.of(new RestoreProcedure(cluster)) : Optional.empty();
         loadOptions.recordHistory(
                 historyFile,
                 clientFactory,
                 ExtraLoad.NONE,
-                faultTypes.stream().map(faults::createFault).toList());
+                faultTypes.stream().map(faults::createFault).toList(), restore);
+        if (restore.isPresent()) {
+            restore.get().restoreBackup();
+        }
         recordFinalState(clientFactory, RECOVERY_TIMEOUT);
         checkHistory();
         FinalVerifier.checkWriteSucceeds(clientFactory);

@@ -41,6 +41,18 @@ class BlackBoxFaultTest {
     }
 
     @Test
+    void salvagesEveryAcknowledgedByteAfterTheLossOfAllMetadata() throws Exception {
+        runFaultTest(
+                0,
+                "local --seed 4 --clients 3 --duration 5s --max-fault-duration 3s --concurrent-faults 2 --restore --faults"
+                        + " kill-leader,kill-chunk-servers,pause-chunk-servers");
+
+        assertThat(runFaultTest(0, "corrupt"))
+                .containsPattern("UNSALVAGED_BYTE detected.*=")
+                .containsPattern("TORN_RESTORED_FILE detected.*=");
+    }
+
+    @Test
     void verifiesAnExistingClusterInASeparateStepAndNoticesDeletedFiles() throws Exception {
         ClusterSettings settings = ClusterSettings.DEFAULT
                 .withMetadataServerCount(1)

@@ -32,6 +32,10 @@ public enum Corruption {
     CLEARED_END_MARK(Kind.WRONG_END_MARK),
     /** A file that was never recovered has {@code end_unproven}. */
     FALSE_END_MARK(Kind.WRONG_END_MARK),
+    /** No file has the last byte of an acknowledged flush after a restore. */
+    UNSALVAGED_BYTE(Kind.ACKNOWLEDGED_BYTES_LOST),
+    /** A restored file ends one byte before a flush point. */
+    TORN_RESTORED_FILE(Kind.LENGTH_NOT_FLUSH_POINT),
     /** A listing has an entry that nobody created. */
     PHANTOM_ENTRY(Kind.NAMESPACE_NOT_LINEARIZABLE);
 
@@ -42,7 +46,7 @@ public enum Corruption {
     }
 
     /**
-     * Corrupts {@code scopeHistory}, the operations of one scope, with respect to its {@code operation}. Returns whether the
+     * Corrupts {@code scopeHistory}, the operations of one scope and any backup, with respect to its {@code operation}. Returns whether the
      * checker reports the expected violation, or nothing if the corruption does not apply to that operation.
      */
     public Optional<Boolean> checkDetection(Operation operation, List<Operation> scopeHistory) {
@@ -59,7 +63,7 @@ public enum Corruption {
         Response response = operation.response();
         long offset = operation.request().offset();
         boolean isOk = operation.hasOutcome(Outcome.OK);
-        boolean hasLength = isOk && response.length() > 0 && !operation.hasType(OperationType.FOLLOW);
+        boolean hasLength = isOk && response.length() > 0 && !operation.hasType(OperationType.FOLLOW) && !operation.request().type().isReadAfterRestore();
         Optional<Operation> finalRead = scopeHistory.stream()
                 .filter(other -> other.hasType(FINAL_READ) && other.hasOutcome(Outcome.OK))
                 .findFirst();
@@ -94,8 +98,20 @@ public enum Corruption {
                         .map(read -> replaceResponse(read, read.response().withEndUnproven(false)));
             case FALSE_END_MARK ->
                 Optional.of(operation)
-                        .filter(_ -> response.endMark() == EndMark.PROVEN && isEveryLeaseClosed(scopeHistory))
+                        .filter(_ -> response.endMark() == EndMark.PROVEN && !operation.hasType(OperationType.RESTORED_READ) && isEveryLeaseClosed(scopeHistory))
                         .map(_ -> replaceResponse(operation, response.withEndUnproven(true)));
+            case UNSALVAGED_BYTE -> {
+                List<Operation> holders = scopeHistory.stream()
+                        .filter(read -> read.request().type().isReadAfterRestore() && holdsLastByte(read, operation))
+                        .toList();
+                yield isAcknowledgedFlush(operation) && holders.size() == 1
+                        ? Optional.of(replaceResponse(holders.getFirst(), truncateContent(holders.getFirst().response(), offset - 1)))
+                        : Optional.empty();
+            }
+            case TORN_RESTORED_FILE ->
+                Optional.of(operation)
+                        .filter(_ -> operation.hasType(OperationType.RESTORED_READ) && response.length() > 0)
+                        .map(_ -> replaceResponse(operation, truncateContent(response, response.length() - 1)));
             case PHANTOM_ENTRY ->
                 Optional.of(operation)
                         .filter(_ -> isOk && operation.hasType(OperationType.LIST))

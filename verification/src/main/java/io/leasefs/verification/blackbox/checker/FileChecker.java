@@ -40,12 +40,18 @@ final class FileChecker {
         this.operations = operations;
     }
 
-    List<Violation> findViolations() {
+    /** Makes the checks that need no final content. */
+    List<Violation> findViolationsUnderLoad() {
         checkErrors();
         checkLengthOrder();
         selectOperations(OPEN_NEW, OPEN_APPEND).filter(FileChecker::isOk).forEach(this::checkLease);
         checkOpenObservations();
         checkEndMarks();
+        return violations;
+    }
+
+    List<Violation> findViolations() {
+        findViolationsUnderLoad();
         if (selectOperations(OPEN_NEW).anyMatch(FileChecker::isOk)) {
             requireFinalOperation(FINAL_REPLICATION);
             requireFinalOperation(FINAL_READ);
@@ -129,7 +135,7 @@ final class FileChecker {
     }
 
     /** Selects the operations whose response shows that the lease granted by {@code open} has ended. */
-    private Stream<Operation> selectLeaseEnds(Operation open) {
+    Stream<Operation> selectLeaseEnds(Operation open) {
         return operations.stream()
                 .filter(FileChecker::isOk)
                 .filter(open::precedes)
@@ -182,7 +188,7 @@ final class FileChecker {
                                 .noneMatch(end -> end.hasType(CLOSE) || hasEndMark(end, EndMark.PROVEN)));
     }
 
-    private static boolean hasEndMark(Operation operation, EndMark endMark) {
+    static boolean hasEndMark(Operation operation, EndMark endMark) {
         return operation.response().endMark() == endMark;
     }
 
@@ -269,14 +275,14 @@ final class FileChecker {
         }
     }
 
-    private Optional<Operation> findFirstFlush(long writerId, long offset) {
+    Optional<Operation> findFirstFlush(long writerId, long offset) {
         return selectFlushes(writerId)
                 .filter(flush -> flush.request().offset() == offset)
                 .findFirst();
     }
 
     /** Selects a writer's flushes and its close, in invocation order. */
-    private Stream<Operation> selectFlushes(long writerId) {
+    Stream<Operation> selectFlushes(long writerId) {
         return selectOperations(FLUSH, CLOSE)
                 .filter(flush -> flush.request().writerId() == writerId)
                 .sorted(Comparator.comparingLong(Operation::invokeNanos));
@@ -286,14 +292,14 @@ final class FileChecker {
         return operations.stream().filter(FileChecker::isLengthObservation);
     }
 
-    private Stream<Operation> selectOperations(OperationType... types) {
+    Stream<Operation> selectOperations(OperationType... types) {
         List<OperationType> selectedTypes = List.of(types);
         return operations.stream()
                 .filter(operation -> selectedTypes.contains(operation.request().type()));
     }
 
     /** Returns whether the response holds the exact visible length at some instant during the operation. */
-    private static boolean isLengthObservation(Operation operation) {
+    static boolean isLengthObservation(Operation operation) {
         OperationType type = operation.request().type();
         return isOk(operation)
                 && (type == STAT_FILE
@@ -312,7 +318,7 @@ final class FileChecker {
                 : 0;
     }
 
-    private static boolean isOk(Operation operation) {
+    static boolean isOk(Operation operation) {
         return operation.hasOutcome(Outcome.OK);
     }
 

@@ -1,5 +1,6 @@
 package io.leasefs.verification.blackbox.checker;
 
+import java.util.Optional;
 import io.leasefs.verification.blackbox.checker.Violation.Kind;
 import io.leasefs.verification.blackbox.history.Operation;
 import io.leasefs.verification.blackbox.history.OperationType;
@@ -24,14 +25,17 @@ public final class HistoryChecker {
      */
     public static List<Violation> findViolations(List<Operation> history, int minimumSuccessCount) {
         List<Violation> violations = new ArrayList<>();
+        Optional<Operation> backup = findBackup(history);
         groupByScope(history, Category.NAMESPACE).forEach((scope, operations) -> {
-            new NamespaceChecker(operations).findViolation(scope).ifPresent(violations::add);
+            new NamespaceChecker(backup.map(value -> RestoreChecker.moveFinalTreeToBackup(operations, value)).orElse(operations))
+                    .findViolation(scope).ifPresent(violations::add);
             if (countOperations(operations, OperationType.FINAL_TREE, Outcome.OK) == 0) {
                 violations.add(new Violation(Kind.NOT_RECOVERED, scope, "FINAL_TREE did not succeed", List.of()));
             }
         });
         groupByScope(history, Category.FILE)
-                .forEach((scope, operations) -> violations.addAll(new FileChecker(scope, operations).findViolations()));
+                .forEach((scope, operations) -> violations.addAll(backup.isPresent()
+ ? new RestoreChecker(scope, operations, backup.get()).findViolations() : new FileChecker(scope, operations).findViolations()));
         checkFileIds(history, violations);
         history.stream()
                 .filter(operation -> operation.hasType(OperationType.UNCHECKED_EXCEPTION))
@@ -39,13 +43,21 @@ public final class HistoryChecker {
                         Kind.UNCHECKED_EXCEPTION, "", operation.request().scope(), List.of(operation))));
         for (OperationType type : OperationType.values()) {
             long successCount = countOperations(history, type, Outcome.OK);
-            if (!type.isOptional() && successCount < minimumSuccessCount) {
+            boolean isRequired = backup.isPresent()
+                    ? type.isReadAfterRestore() || (!type.isOptional() && type != OperationType.FINAL_READ)
+                    : !type.isOptional();
+            if (isRequired && successCount < minimumSuccessCount) {
                 String message = "%s succeeded %d times, expected at least %d"
                         .formatted(type, successCount, minimumSuccessCount);
                 violations.add(new Violation(Kind.TOO_FEW_SUCCESSES, "", message, List.of()));
             }
         }
         return violations;
+    }
+
+    /** Returns the backup that was restored at the end of {@code history}, if any. */
+    public static Optional<Operation> findBackup(List<Operation> history) {
+        return history.stream().filter(operation -> operation.hasType(OperationType.BACKUP)).findFirst();
     }
 
     public static long countOperations(List<Operation> history, OperationType type, Outcome outcome) {

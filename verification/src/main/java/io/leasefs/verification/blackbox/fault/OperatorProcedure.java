@@ -94,7 +94,7 @@ final class OperatorProcedure {
     }
 
     /** A command may fail during a partition, but must succeed within {@link #COMMAND_TIMEOUT}. */
-    private void retryCommand(String... arguments) throws IOException, InterruptedException {
+    void retryCommand(String... arguments) throws IOException, InterruptedException {
         Deadline deadline = new Deadline(COMMAND_TIMEOUT);
         while (!waitForSuccess(startCommand(arguments))) {
             deadline.waitForNextPoll("admin " + String.join(" ", arguments) + " has not succeeded");

@@ -41,6 +41,12 @@ public enum OperationType {
     FINAL_REPLICATION(Category.FILE),
     /** After the faults: lists a namespace scope recursively. */
     FINAL_TREE(Category.NAMESPACE),
+    /** The backup that the run restores at its end. */
+    BACKUP(Category.FAULT),
+    /** After the salvage: reads the file at its path. It takes the place of FINAL_READ. */
+    RESTORED_READ(Category.FILE),
+    /** After the salvage: reads one file under /salvaged. The scope and the offsets are those of its source. */
+    SALVAGED_READ(Category.FILE),
     /** A bug in a client library or in the harness, which fails the run. The response has the stack trace. */
     UNCHECKED_EXCEPTION(Category.FAULT),
     /** Recorded as evidence only. The scope is the description. */
@@ -66,13 +72,17 @@ public enum OperationType {
     /** Returns whether only some loads have this type. */
     public boolean isOptional() {
         return switch (this) {
-            case MKDIR_IF_ABSENT, STAT_LENGTH, TRASH, RESTORE, FORBIDDEN_CALL, UNCHECKED_EXCEPTION, FAULT -> true;
+            case MKDIR_IF_ABSENT, STAT_LENGTH, TRASH, RESTORE, FORBIDDEN_CALL, BACKUP, RESTORED_READ, SALVAGED_READ, UNCHECKED_EXCEPTION, FAULT -> true;
             default -> false;
         };
     }
 
     public boolean isFinalCheck() {
         return this == FINAL_READ || this == FINAL_REPLICATION || this == FINAL_TREE;
+    }
+
+    public boolean isReadAfterRestore() {
+        return this == RESTORED_READ || this == SALVAGED_READ;
     }
 
     public boolean isNamespaceRead() {

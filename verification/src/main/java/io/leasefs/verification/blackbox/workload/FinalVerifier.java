@@ -1,5 +1,10 @@
 package io.leasefs.verification.blackbox.workload;
 
+import io.leasefs.verification.blackbox.checker.HistoryChecker;
+import java.util.stream.Collectors;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import static io.leasefs.verification.blackbox.workload.ClientProcess.waitForResult;
 
 import com.google.common.base.Throwables;
@@ -26,11 +31,18 @@ import java.util.function.Predicate;
 
 /** Records the state of every scope once the faults have ended. It closes no file, so files must close by themselves. */
 public final class FinalVerifier {
+    private static final String SALVAGE_DIRECTORY = "/salvaged";
+
+    /** FILE-EPOCH-OFFSET, and the source's name if it is known. Unflushed bytes can end inside a record, and do not match. */
+    private static final Pattern SALVAGED_NAME = Pattern.compile("\\d+-\\d+-(\\d++)(?!-unflushed).*");
+
+    private final boolean isRestored;
     private final AsyncClient client;
     private final OperationRecorder recorder;
     private final Deadline deadline;
 
-    private FinalVerifier(AsyncClient client, History history, Duration timeout) {
+    private FinalVerifier(AsyncClient client, History history, Duration timeout, boolean isRestored) {
+ this.isRestored = isRestored;
         this.client = client;
         recorder = new OperationRecorder(history, "verifier");
         deadline = new Deadline(timeout);
@@ -38,9 +50,9 @@ public final class FinalVerifier {
 
     /** Appends to {@code history}. Once {@code timeout} has passed, each remaining scope gets one attempt. */
     public static void recordFinalState(
-            List<Operation> operations, History history, ClientFactory clientFactory, Duration timeout) {
+            List<Operation> operations, History history, ClientFactory clientFactory, Duration timeout) throws IOException {
         try (ClientProcess process = clientFactory.startClient(0)) {
-            FinalVerifier verifier = new FinalVerifier(process.getClient(), history, timeout);
+            FinalVerifier verifier = new FinalVerifier(process.getClient(), history, timeout, HistoryChecker.findBackup(operations).isPresent());
             listScopes(operations, operation -> operation.hasType(OperationType.TRASH))
                     .forEach(verifier::restoreIfDeleted);
             listScopes(
@@ -49,6 +61,9 @@ public final class FinalVerifier {
                     .forEach(verifier::verifyFile);
             listScopes(operations, operation -> operation.request().type().getCategory() == Category.NAMESPACE)
                     .forEach(verifier::verifyTree);
+            if (verifier.isRestored) {
+                verifier.readSalvagedFiles(operations);
+            }
         }
     }
 
@@ -86,11 +101,14 @@ public final class FinalVerifier {
 
     private void verifyFile(String path) {
         ReaderWorker reader = new ReaderWorker(client, recorder, new Random(path.hashCode()));
-        recordWithRetries(OperationType.FINAL_READ, path, () -> {
+        Response read = recordWithRetries(isRestored ? OperationType.RESTORED_READ : OperationType.FINAL_READ, path, () -> {
             FileStatus status = waitForResult(client.getStatus(path));
             checkClosed(status);
             return reader.readFile(path).withEndUnproven(status.isEndUnproven());
         });
+        if (read.isRejectedWith("NOT_FOUND")) {
+            return;
+        }
         recordWithRetries(OperationType.FINAL_REPLICATION, path, () -> {
             listRecoveredEntries(path);
             return Response.OK;
@@ -101,7 +119,36 @@ public final class FinalVerifier {
         recordWithRetries(
                 OperationType.FINAL_TREE,
                 tree,
-                () -> NamespaceWorker.describeStatuses(tree, listRecoveredEntries(tree)));
+                () -> NamespaceWorker.describeStatuses(tree, isRestored ? listEntriesIfPresent(tree) : listRecoveredEntries(tree)));
+    }
+
+    /** A salvaged file starts with the id of its writer, which gives the path of its source. */
+    private void readSalvagedFiles(List<Operation> operations) throws IOException {
+        Map<Long, String> pathsByWriterId = operations.stream()
+                .filter(open -> open.hasType(OperationType.OPEN_NEW) || open.hasType(OperationType.OPEN_APPEND))
+                .collect(Collectors.toMap(open -> open.request().writerId(), open -> open.request().scope()));
+        ReaderWorker reader = new ReaderWorker(client, recorder, new Random(1));
+        for (FileStatus status : listEntriesIfPresent(SALVAGE_DIRECTORY)) {
+            Matcher name = SALVAGED_NAME.matcher(status.getName());
+            byte[] content = reader.readBytes(status.path());
+            String path = content.length < Long.BYTES ? null : pathsByWriterId.get(ByteBuffer.wrap(content).getLong());
+            if (name.matches() && path != null) {
+                recorder.recordCall(
+                        Request.forPath(OperationType.SALVAGED_READ, path, status.path(), ""),
+                        () -> RecordCodec.decodeRange(path, Long.parseLong(name.group(1)), content));
+            }
+        }
+    }
+
+    private List<FileStatus> listEntriesIfPresent(String path) throws IOException {
+        try {
+            return listRecoveredEntries(path);
+        } catch (IOException e) {
+            if (Throwables.getRootCause(e) instanceof NotFoundException) {
+                return List.of();
+            }
+            throw e;
+        }
     }
 
     /** Lists {@code path} recursively, and fails unless every file is closed and fully replicated. */
@@ -133,8 +180,8 @@ public final class FinalVerifier {
     }
 
     /** Retries until the deadline, except after errors that already violate a promise. */
-    private void recordWithRetries(OperationType type, String scope, OperationRecorder.Call<Response> call) {
-        recorder.recordCall(Request.forScope(type, scope), () -> {
+    private Response recordWithRetries(OperationType type, String scope, OperationRecorder.Call<Response> call) {
+        return recorder.recordCall(Request.forScope(type, scope), () -> {
             while (true) {
                 try {
                     return call.makeCall();

@@ -65,6 +65,12 @@ final class ReaderWorker {
         return Response.ofSegments(codec.getSegments());
     }
 
+    byte[] readBytes(String path) throws IOException {
+        try (InputStream input = openStream(waitForResult(client.openFile(path)), false)) {
+            return input.readAllBytes();
+        }
+    }
+
     /** Reads until the file is closed, and records what has arrived each time that it has caught up. */
     void followFile(String path) {
         recorder.recordCall(Request.forScope(OperationType.FOLLOW_TO_END, path), () -> {

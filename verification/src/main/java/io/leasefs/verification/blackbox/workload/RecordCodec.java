@@ -43,7 +43,13 @@ final class RecordCodec {
 
     /** Creates a decoder at offset 0 of the file at {@code path}. */
     RecordCodec(String path) {
+        this(path, 0);
+    }
+
+    /** Creates a decoder at the record that starts at {@code offset}. */
+    RecordCodec(String path, long offset) {
         this.path = path;
+        this.offset = offset;
     }
 
     /** Returns a record whose size is spread over four orders of magnitude. */
@@ -74,7 +80,12 @@ final class RecordCodec {
 
     /** Describes {@code content}, which must consist of whole records. */
     static Response decodeFile(String path, byte[] content) throws IOException {
-        RecordCodec codec = new RecordCodec(path);
+        return decodeRange(path, 0, content);
+    }
+
+    /** Describes {@code content}, which must consist of the whole records from {@code offset} on. */
+    static Response decodeRange(String path, long offset, byte[] content) throws IOException {
+        RecordCodec codec = new RecordCodec(path, offset);
         InputStream input = new ByteArrayInputStream(content);
         while (codec.decodeRecord(input)) {}
         return Response.ofSegments(codec.getSegments());
