@@ -34,7 +34,7 @@ public enum Corruption {
     FALSE_END_MARK(Kind.WRONG_END_MARK),
     /** No file has the last byte of an acknowledged flush after a restore. */
     UNSALVAGED_BYTE(Kind.ACKNOWLEDGED_BYTES_LOST),
-    /** A restored file ends one byte before a flush point. */
+    /** A restored or salvaged file ends one byte before a flush point. */
     TORN_RESTORED_FILE(Kind.LENGTH_NOT_FLUSH_POINT),
     /** A listing has an entry that nobody created. */
     PHANTOM_ENTRY(Kind.NAMESPACE_NOT_LINEARIZABLE);
@@ -110,7 +110,7 @@ public enum Corruption {
             }
             case TORN_RESTORED_FILE ->
                 Optional.of(operation)
-                        .filter(_ -> operation.hasType(OperationType.RESTORED_READ) && response.length() > 0)
+                        .filter(_ -> operation.request().type().isReadAfterRestore() && response.length() > 0)
                         .map(_ -> replaceResponse(operation, truncateContent(response, response.length() - 1)));
             case PHANTOM_ENTRY ->
                 Optional.of(operation)

@@ -66,6 +66,11 @@ final class RestoreChecker {
             if (read.hasOutcome(Outcome.CORRUPT)) {
                 addViolation(Kind.CORRUPT_BYTES, read.response().error(), read);
             }
+            for (Segment segment : read.response().segments()) {
+                if (load.findFirstFlush(segment.writerId(), segment.end()).isEmpty()) {
+                    addViolation(Kind.LENGTH_NOT_FLUSH_POINT, segment + " does not end at a flush point", read);
+                }
+            }
         }
         readsAfterRestore.stream()
                 .filter(read -> read.hasType(RESTORED_READ))
@@ -84,11 +89,6 @@ final class RestoreChecker {
         if (read.hasOutcome(Outcome.OK)
                 && operations.stream().noneMatch(other -> other.hasType(FINAL_REPLICATION) && FileChecker.isOk(other))) {
             addViolation(Kind.NOT_RECOVERED, "FINAL_REPLICATION did not succeed");
-        }
-        for (Segment segment : read.response().segments()) {
-            if (load.findFirstFlush(segment.writerId(), segment.end()).isEmpty()) {
-                addViolation(Kind.LENGTH_NOT_FLUSH_POINT, segment + " does not end at a flush point", read);
-            }
         }
         if (hasEndMark(read, EndMark.PROVEN) && needsEndMark()) {
             addViolation(Kind.WRONG_END_MARK, "it was open or marked at the backup, and lacks end_unproven", read);

@@ -42,7 +42,7 @@ public final class FinalVerifier {
     private final Deadline deadline;
 
     private FinalVerifier(AsyncClient client, History history, Duration timeout, boolean isRestored) {
- this.isRestored = isRestored;
+        this.isRestored = isRestored;
         this.client = client;
         recorder = new OperationRecorder(history, "verifier");
         deadline = new Deadline(timeout);
