@@ -27,7 +27,8 @@ final class CorruptCommand extends HistoryCommand {
             throw new IOException(historyFile + " has violations before any corruption");
         }
         Map<String, List<Operation>> operationsByScope = history.stream()
-                .collect(Collectors.groupingBy(operation -> operation.request().scope(), Collectors.toCollection(ArrayList::new)));
+                .collect(Collectors.groupingBy(
+                        operation -> operation.request().scope(), Collectors.toCollection(ArrayList::new)));
         HistoryChecker.findBackup(history)
                 .ifPresent(backup -> operationsByScope.values().forEach(operations -> operations.add(backup)));
         List<Operation> candidates = new ArrayList<>(history);

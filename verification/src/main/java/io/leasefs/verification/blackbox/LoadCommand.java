@@ -84,7 +84,8 @@ final class LoadCommand extends Subcommand {
                 historyFile,
                 new ClientFactory(config),
                 extraLoad,
-                faultCommands.stream().map(LoadCommand::createFault).toList(), Optional.empty());
+                _ -> faultCommands.stream().map(LoadCommand::createFault).toList(),
+                Optional.empty());
     }
 
     private static Fault createFault(String command) {

@@ -1,11 +1,11 @@
 package io.leasefs.verification.blackbox;
 
-import io.leasefs.verification.blackbox.fault.RestoreProcedure;
-import java.util.Optional;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.leasefs.verification.blackbox.fault.Fault;
 import io.leasefs.verification.blackbox.fault.FaultSchedule;
+import io.leasefs.verification.blackbox.fault.OutageCheck;
+import io.leasefs.verification.blackbox.fault.RestoreProcedure;
 import io.leasefs.verification.blackbox.history.History;
 import io.leasefs.verification.blackbox.history.OperationType;
 import io.leasefs.verification.blackbox.history.Request;
@@ -18,6 +18,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import picocli.CommandLine.Option;
 
 /** The options that {@code local} and {@code load} share, and the phase that they describe. */
@@ -45,10 +47,19 @@ final class LoadOptions {
      *
      * @param restore if present, a backup and a second period of faults follow, and the load ends without any metadata server
      */
-    void recordHistory(Path historyFile, ClientFactory clientFactory, ExtraLoad extraLoad, List<Fault> faults, Optional<RestoreProcedure> restore)
+    void recordHistory(
+            Path historyFile,
+            ClientFactory clientFactory,
+            ExtraLoad extraLoad,
+            Function<OutageCheck, List<Fault>> faultFactory,
+            Optional<RestoreProcedure> restore)
             throws IOException, InterruptedException {
         try (History history = new History(historyFile);
-                Load _ = Load.startLoad(history, clientFactory, clientCount, seed, extraLoad)) {
+                Load load = Load.startLoad(history, clientFactory, clientCount, seed, extraLoad)) {
+            List<Fault> faults = faultFactory.apply(() -> {
+                ProgressCheck.waitForEveryOperationType(history, "during the outage of a zone");
+                load.recordOutageReads();
+            });
             // Without faults of its own, the harness does not know when the cluster is healthy.
             if (!faults.isEmpty()) {
                 ProgressCheck.waitForEveryOperationType(history, "before the first fault");
@@ -65,8 +76,10 @@ final class LoadOptions {
         }
     }
 
-    private void injectFaults(History history, List<Fault> faults, long scheduleSeed) throws IOException, InterruptedException {
-        new FaultSchedule(faults, scheduleSeed, duration).injectFaults(faultConcurrency, step -> recordFault(history, step));
+    private void injectFaults(History history, List<Fault> faults, long scheduleSeed)
+            throws IOException, InterruptedException {
+        new FaultSchedule(faults, scheduleSeed, duration)
+                .injectFaults(faultConcurrency, step -> recordFault(history, step));
         if (!faults.isEmpty()) {
             ProgressCheck.waitForEveryOperationType(history, "after the last fault");
         }

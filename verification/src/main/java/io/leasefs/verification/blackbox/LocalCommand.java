@@ -1,7 +1,5 @@
 package io.leasefs.verification.blackbox;
 
-import io.leasefs.verification.blackbox.fault.RestoreProcedure;
-import java.util.Optional;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.leasefs.cli.cluster.ClusterSettings;
@@ -11,6 +9,7 @@ import io.leasefs.client.ClientConfig;
 import io.leasefs.verification.blackbox.fault.FaultType;
 import io.leasefs.verification.blackbox.fault.LocalFaults;
 import io.leasefs.verification.blackbox.fault.ProxiedCluster;
+import io.leasefs.verification.blackbox.fault.RestoreProcedure;
 import io.leasefs.verification.blackbox.workload.ClientFactory;
 import io.leasefs.verification.blackbox.workload.ExtraLoad;
 import io.leasefs.verification.blackbox.workload.FinalVerifier;
@@ -20,6 +19,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -49,13 +50,27 @@ final class LocalCommand extends HistoryCommand {
             names = "--faults",
             paramLabel = "FAULT",
             split = ",",
-            description = "Any of ${COMPLETION-CANDIDATES}. Default: all.")
-    List<FaultType> faultTypes = List.of(FaultType.values());
+            description = "Any of ${COMPLETION-CANDIDATES}. Default: all that the other options allow.")
+    List<FaultType> faultTypes = List.of();
+
+    @Option(
+            names = "--zone-size",
+            paramLabel = "N",
+            description = "Use three zones of N chunk servers, at least 2. Default: six servers without zones.")
+    int zoneSize;
+
+    @Option(
+            names = "--disk-size",
+            paramLabel = "SIZE",
+            description = "Mount a tmpfs of this size for each chunk server.")
+    Long diskSizeBytes = 0L;
 
     @Option(names = "--max-fault-duration", paramLabel = "TIME", description = "Default: 8s.")
     Duration maxFaultDuration = Duration.ofSeconds(8);
 
-    @Option(names = "--restore", description = "Take a backup, repeat the faults, destroy all metadata, and check the restore.")
+    @Option(
+            names = "--restore",
+            description = "Take a backup, repeat the faults, destroy all metadata, and check the restore.")
     boolean shouldRestore;
 
     @Override
@@ -66,12 +81,21 @@ final class LocalCommand extends HistoryCommand {
                     metadataServerCount == 3 || metadataServerCount == 5,
                     "--metadata-servers must be 3 or 5, got %s",
                     metadataServerCount);
+            checkArgument(zoneSize == 0 || zoneSize >= 2, "--zone-size must be at least 2, got %s", zoneSize);
+            for (FaultType type : faultTypes) {
+                findMissingOption(type).ifPresent(option -> {
+                    throw new IllegalArgumentException("the fault %s needs %s".formatted(type, option));
+                });
+            }
         } catch (IllegalArgumentException e) {
             throw createUsageError(String.valueOf(e.getMessage()));
         }
         Path parentDirectory = historyFile.toAbsolutePath().resolveSibling(".").normalize();
         ClusterSettings settings =
                 SETTINGS.withMetadataServerCount(metadataServerCount).withTls(hasTls);
+        if (zoneSize > 0) {
+            settings = settings.withChunkServerCount(ProxiedCluster.ZONE_COUNT * zoneSize);
+        }
         try (ProxiedCluster cluster = new ProxiedCluster(parentDirectory, settings, loadOptions.clientCount)) {
             try {
                 testCluster(cluster);
@@ -82,17 +106,44 @@ final class LocalCommand extends HistoryCommand {
         }
     }
 
+    private List<FaultType> selectFaultTypes() {
+        return faultTypes.isEmpty()
+                ? Stream.of(FaultType.values())
+                        .filter(type -> findMissingOption(type).isEmpty())
+                        .toList()
+                : faultTypes;
+    }
+
+    private Optional<String> findMissingOption(FaultType type) {
+        return switch (type) {
+            case FILL_DISKS -> Optional.of("--disk-size").filter(_ -> diskSizeBytes == 0);
+            case ISOLATE_ZONE, KILL_ZONE, DESTROY_ZONE ->
+                Optional.of("--zone-size").filter(_ -> zoneSize == 0);
+            default -> Optional.empty();
+        };
+    }
+
     private void testCluster(ProxiedCluster cluster) throws IOException, InterruptedException {
+        if (zoneSize > 0) {
+            cluster.assignZones();
+        }
+        if (diskSizeBytes > 0) {
+            cluster.limitDiskSize(diskSizeBytes);
+        }
         cluster.getCluster().start();
         ClientFactory clientFactory = new ClientFactory(
                 ClientConfig.load(cluster.getCluster().getClientConfigFile()), cluster::resolveAddress);
         LocalFaults faults = new LocalFaults(cluster, maxFaultDuration);
-        Optional<RestoreProcedure> restore = shouldRestore ? Optional.of(new RestoreProcedure(cluster)) : Optional.empty();
+        Optional<RestoreProcedure> restore =
+                shouldRestore ? Optional.of(new RestoreProcedure(cluster)) : Optional.empty();
         loadOptions.recordHistory(
                 historyFile,
                 clientFactory,
                 ExtraLoad.NONE,
-                faultTypes.stream().map(faults::createFault).toList(), restore);
+                outageCheck -> selectFaultTypes().stream()
+                        .map(type -> faults.createFault(type, outageCheck))
+                        .toList(),
+                restore);
         if (restore.isPresent()) {
             restore.get().restoreBackup();
         }

@@ -41,13 +41,16 @@ class BlackBoxFaultTest {
     }
 
     @Test
-    void salvagesEveryAcknowledgedByteAfterTheLossOfAllMetadata() throws Exception {
+    void servesWithoutOneZoneAndSalvagesEveryAcknowledgedByteAfterARestore() throws Exception {
         runFaultTest(
                 0,
-                "local --seed 4 --clients 3 --duration 5s --max-fault-duration 3s --concurrent-faults 2 --restore --faults"
-                        + " kill-leader,kill-chunk-servers,pause-chunk-servers");
+                "local --seed 4 --clients 3 --duration 1s --max-fault-duration 3s --restore --zone-size 2 --faults"
+                        + " kill-chunk-servers,isolate-zone");
 
         assertThat(runFaultTest(0, "corrupt"))
+                .containsPattern("FAILED_OUTAGE_READ detected.*=")
+                .containsPattern("EMPTY_OUTAGE_READ detected.*=")
+                .containsPattern("UNREPAIRED_FILE detected.*=")
                 .containsPattern("UNSALVAGED_BYTE detected.*=")
                 .containsPattern("TORN_RESTORED_FILE detected.*=");
     }

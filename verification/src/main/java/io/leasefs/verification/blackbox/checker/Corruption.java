@@ -36,6 +36,12 @@ public enum Corruption {
     UNSALVAGED_BYTE(Kind.ACKNOWLEDGED_BYTES_LOST),
     /** A restored or salvaged file ends one byte before a flush point. */
     TORN_RESTORED_FILE(Kind.LENGTH_NOT_FLUSH_POINT),
+    /** A read fails while a zone is unavailable. */
+    FAILED_OUTAGE_READ(Kind.UNREADABLE_DURING_OUTAGE),
+    /** A closed file reads as empty while a zone is unavailable. */
+    EMPTY_OUTAGE_READ(Kind.UNREADABLE_DURING_OUTAGE),
+    /** A file never returns to three replicas. */
+    UNREPAIRED_FILE(Kind.NOT_RECOVERED),
     /** A listing has an entry that nobody created. */
     PHANTOM_ENTRY(Kind.NAMESPACE_NOT_LINEARIZABLE);
 
@@ -63,7 +69,11 @@ public enum Corruption {
         Response response = operation.response();
         long offset = operation.request().offset();
         boolean isOk = operation.hasOutcome(Outcome.OK);
-        boolean hasLength = isOk && response.length() > 0 && !operation.hasType(OperationType.FOLLOW) && !operation.request().type().isReadAfterRestore();
+        boolean hasLength = isOk
+                && response.length() > 0
+                && !operation.hasType(OperationType.FOLLOW)
+                && !operation.hasType(OperationType.OUTAGE_READ)
+                && !operation.request().type().isReadAfterRestore();
         Optional<Operation> finalRead = scopeHistory.stream()
                 .filter(other -> other.hasType(FINAL_READ) && other.hasOutcome(Outcome.OK))
                 .findFirst();
@@ -98,20 +108,34 @@ public enum Corruption {
                         .map(read -> replaceResponse(read, read.response().withEndUnproven(false)));
             case FALSE_END_MARK ->
                 Optional.of(operation)
-                        .filter(_ -> response.endMark() == EndMark.PROVEN && !operation.hasType(OperationType.RESTORED_READ) && isEveryLeaseClosed(scopeHistory))
+                        .filter(_ -> response.endMark() == EndMark.PROVEN
+                                && !operation.hasType(OperationType.RESTORED_READ)
+                                && isEveryLeaseClosed(scopeHistory))
                         .map(_ -> replaceResponse(operation, response.withEndUnproven(true)));
             case UNSALVAGED_BYTE -> {
                 List<Operation> holders = scopeHistory.stream()
                         .filter(read -> read.request().type().isReadAfterRestore() && holdsLastByte(read, operation))
                         .toList();
                 yield isAcknowledgedFlush(operation) && holders.size() == 1
-                        ? Optional.of(replaceResponse(holders.getFirst(), truncateContent(holders.getFirst().response(), offset - 1)))
+                        ? Optional.of(replaceResponse(
+                                holders.getFirst(),
+                                truncateContent(holders.getFirst().response(), offset - 1)))
                         : Optional.empty();
             }
             case TORN_RESTORED_FILE ->
                 Optional.of(operation)
                         .filter(_ -> operation.request().type().isReadAfterRestore() && response.length() > 0)
                         .map(_ -> replaceResponse(operation, truncateContent(response, response.length() - 1)));
+            case FAILED_OUTAGE_READ -> failOperation(operation, OperationType.OUTAGE_READ);
+            case EMPTY_OUTAGE_READ ->
+                scopeHistory.stream()
+                        .filter(close -> operation.hasType(OperationType.OUTAGE_READ)
+                                && close.hasType(CLOSE)
+                                && isAcknowledgedFlush(close)
+                                && close.precedes(operation))
+                        .findFirst()
+                        .map(_ -> replaceResponse(operation, Response.OK));
+            case UNREPAIRED_FILE -> failOperation(operation, OperationType.FINAL_REPLICATION);
             case PHANTOM_ENTRY ->
                 Optional.of(operation)
                         .filter(_ -> isOk && operation.hasType(OperationType.LIST))
@@ -122,6 +146,12 @@ public enum Corruption {
                                                 Stream.of(new Entry("/phantom", true, Entry.UNREPORTED_ID)))
                                         .toList())));
         };
+    }
+
+    private static Optional<Operation> failOperation(Operation operation, OperationType type) {
+        return Optional.of(operation)
+                .filter(_ -> operation.hasType(type))
+                .map(_ -> replaceResponse(operation, Response.ofError(Outcome.UNKNOWN, "timeout")));
     }
 
     private static boolean isEveryLeaseClosed(List<Operation> scopeHistory) {

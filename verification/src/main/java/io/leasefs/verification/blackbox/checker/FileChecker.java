@@ -8,6 +8,7 @@ import static io.leasefs.verification.blackbox.history.OperationType.FOLLOW;
 import static io.leasefs.verification.blackbox.history.OperationType.FOLLOW_TO_END;
 import static io.leasefs.verification.blackbox.history.OperationType.OPEN_APPEND;
 import static io.leasefs.verification.blackbox.history.OperationType.OPEN_NEW;
+import static io.leasefs.verification.blackbox.history.OperationType.OUTAGE_READ;
 import static io.leasefs.verification.blackbox.history.OperationType.READ;
 import static io.leasefs.verification.blackbox.history.OperationType.STAT_FILE;
 
@@ -47,6 +48,7 @@ final class FileChecker {
         selectOperations(OPEN_NEW, OPEN_APPEND).filter(FileChecker::isOk).forEach(this::checkLease);
         checkOpenObservations();
         checkEndMarks();
+        selectOperations(OUTAGE_READ).forEach(this::checkOutageRead);
         return violations;
     }
 
@@ -114,6 +116,25 @@ final class FileChecker {
                             earlier,
                             observation));
         }
+    }
+
+    /** The proven length is at least every length at which the file has been closed. */
+    private void checkOutageRead(Operation read) {
+        if (!isOk(read)) {
+            addViolation(Kind.UNREADABLE_DURING_OUTAGE, read.response().error(), read);
+            return;
+        }
+        selectOperations(OPEN_NEW)
+                .filter(FileChecker::isOk)
+                .flatMap(this::selectLeaseEnds)
+                .filter(end -> end.precedes(read)
+                        && getEstablishedLength(end) > read.response().length())
+                .findFirst()
+                .ifPresent(end -> addViolation(
+                        Kind.UNREADABLE_DURING_OUTAGE,
+                        "the read ends below a length at which the file was closed",
+                        end,
+                        read));
     }
 
     /** Checks that the writer of {@code open} is acknowledged nothing new once its lease is known to have ended. */
@@ -232,7 +253,7 @@ final class FileChecker {
     }
 
     private void checkPrefixes(Operation finalRead) {
-        selectOperations(READ, FOLLOW, FOLLOW_TO_END, FINAL_READ)
+        selectOperations(READ, OUTAGE_READ, FOLLOW, FOLLOW_TO_END, FINAL_READ)
                 .filter(FileChecker::isOk)
                 .forEach(read -> {
                     long length = read.response().length();
@@ -255,9 +276,9 @@ final class FileChecker {
                 addViolation(Kind.LENGTH_NOT_FLUSH_POINT, segment + " does not end at a flush point", finalRead);
             }
         }
-        Stream<Operation> followerReads = selectOperations(FOLLOW).filter(FileChecker::isOk);
+        Stream<Operation> prefixReads = selectOperations(FOLLOW, OUTAGE_READ).filter(FileChecker::isOk);
         for (Operation observation :
-                Stream.concat(selectLengthObservations(), followerReads).toList()) {
+                Stream.concat(selectLengthObservations(), prefixReads).toList()) {
             long length = observation.response().length();
             // A follower may be between flush points, but never past the last one that was requested.
             Optional<Operation> flush = segments.stream()

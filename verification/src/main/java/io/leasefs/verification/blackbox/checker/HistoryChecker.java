@@ -1,6 +1,5 @@
 package io.leasefs.verification.blackbox.checker;
 
-import java.util.Optional;
 import io.leasefs.verification.blackbox.checker.Violation.Kind;
 import io.leasefs.verification.blackbox.history.Operation;
 import io.leasefs.verification.blackbox.history.OperationType;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -27,15 +27,19 @@ public final class HistoryChecker {
         List<Violation> violations = new ArrayList<>();
         Optional<Operation> backup = findBackup(history);
         groupByScope(history, Category.NAMESPACE).forEach((scope, operations) -> {
-            new NamespaceChecker(backup.map(value -> RestoreChecker.moveFinalTreeToBackup(operations, value)).orElse(operations))
-                    .findViolation(scope).ifPresent(violations::add);
+            new NamespaceChecker(backup.map(value -> RestoreChecker.moveFinalTreeToBackup(operations, value))
+                            .orElse(operations))
+                    .findViolation(scope)
+                    .ifPresent(violations::add);
             if (countOperations(operations, OperationType.FINAL_TREE, Outcome.OK) == 0) {
                 violations.add(new Violation(Kind.NOT_RECOVERED, scope, "FINAL_TREE did not succeed", List.of()));
             }
         });
         groupByScope(history, Category.FILE)
-                .forEach((scope, operations) -> violations.addAll(backup.isPresent()
- ? new RestoreChecker(scope, operations, backup.get()).findViolations() : new FileChecker(scope, operations).findViolations()));
+                .forEach((scope, operations) -> violations.addAll(
+                        backup.isPresent()
+                                ? new RestoreChecker(scope, operations, backup.get()).findViolations()
+                                : new FileChecker(scope, operations).findViolations()));
         checkFileIds(history, violations);
         history.stream()
                 .filter(operation -> operation.hasType(OperationType.UNCHECKED_EXCEPTION))
@@ -57,7 +61,9 @@ public final class HistoryChecker {
 
     /** Returns the backup that was restored at the end of {@code history}, if any. */
     public static Optional<Operation> findBackup(List<Operation> history) {
-        return history.stream().filter(operation -> operation.hasType(OperationType.BACKUP)).findFirst();
+        return history.stream()
+                .filter(operation -> operation.hasType(OperationType.BACKUP))
+                .findFirst();
     }
 
     public static long countOperations(List<Operation> history, OperationType type, Outcome outcome) {

@@ -51,14 +51,21 @@ final class RestoreChecker {
     static List<Operation> moveFinalTreeToBackup(List<Operation> treeOperations, Operation backup) {
         return treeOperations.stream()
                 .map(operation -> operation.hasType(FINAL_TREE)
-                        ? new Operation(operation.id(), operation.client(), backup.invokeNanos(), backup.completeNanos(), operation.request(), operation.response())
+                        ? new Operation(
+                                operation.id(),
+                                operation.client(),
+                                backup.invokeNanos(),
+                                backup.completeNanos(),
+                                operation.request(),
+                                operation.response())
                         : operation)
                 .toList();
     }
 
     List<Violation> findViolations() {
         violations.addAll(load.findViolationsUnderLoad());
-        Optional<Operation> creation = load.selectOperations(OPEN_NEW).filter(FileChecker::isOk).findFirst();
+        Optional<Operation> creation =
+                load.selectOperations(OPEN_NEW).filter(FileChecker::isOk).findFirst();
         if (creation.isEmpty()) {
             return violations;
         }
@@ -87,7 +94,8 @@ final class RestoreChecker {
             addViolation(Kind.FILE_LOST, "not found, although it was created before the backup", creation, read);
         }
         if (read.hasOutcome(Outcome.OK)
-                && operations.stream().noneMatch(other -> other.hasType(FINAL_REPLICATION) && FileChecker.isOk(other))) {
+                && operations.stream()
+                        .noneMatch(other -> other.hasType(FINAL_REPLICATION) && FileChecker.isOk(other))) {
             addViolation(Kind.NOT_RECOVERED, "FINAL_REPLICATION did not succeed");
         }
         if (hasEndMark(read, EndMark.PROVEN) && needsEndMark()) {
@@ -99,7 +107,8 @@ final class RestoreChecker {
     private void checkLease(Operation open, Operation read) {
         long writerId = open.request().writerId();
         long endOffset = LongStream.concat(
-                        selectAcknowledgedFlushes(open).mapToLong(flush -> flush.request().offset()),
+                        selectAcknowledgedFlushes(open)
+                                .mapToLong(flush -> flush.request().offset()),
                         selectSegments(loadOperations, writerId).mapToLong(Segment::end))
                 .reduce(open.response().length(), Math::max);
         Range<Long> requiredRange = Range.closedOpen(open.response().length(), endOffset);
@@ -107,18 +116,27 @@ final class RestoreChecker {
         selectSegments(open.precedes(backup) ? List.of(read) : readsAfterRestore, writerId)
                 .forEach(segment -> keptRanges.add(Range.closedOpen(segment.start(), segment.end())));
         if (!requiredRange.isEmpty() && !keptRanges.encloses(requiredRange)) {
-            addViolation(Kind.ACKNOWLEDGED_BYTES_LOST, "of %s, the restore keeps only %s".formatted(requiredRange, keptRanges), open, read);
+            addViolation(
+                    Kind.ACKNOWLEDGED_BYTES_LOST,
+                    "of %s, the restore keeps only %s".formatted(requiredRange, keptRanges),
+                    open,
+                    read);
         }
-        long keptEndOffset = selectSegments(List.of(read), writerId).mapToLong(Segment::end).max().orElse(0);
+        long keptEndOffset = selectSegments(List.of(read), writerId)
+                .mapToLong(Segment::end)
+                .max()
+                .orElse(0);
         load.selectLeaseEnds(open)
                 .filter(end -> end.precedes(backup) && FileChecker.isLengthObservation(end))
                 .filter(end -> end.response().length() < keptEndOffset)
                 .findFirst()
-                .ifPresent(end -> addViolation(Kind.MULTIPLE_WRITERS, "a lease that ended before the backup has grown", open, end, read));
+                .ifPresent(end -> addViolation(
+                        Kind.MULTIPLE_WRITERS, "a lease that ended before the backup has grown", open, end, read));
     }
 
     private boolean needsEndMark() {
-        return loadOperations.stream().anyMatch(status -> status.precedes(backup) && hasEndMark(status, EndMark.UNPROVEN))
+        return loadOperations.stream()
+                        .anyMatch(status -> status.precedes(backup) && hasEndMark(status, EndMark.UNPROVEN))
                 || load.selectOperations(OPEN_NEW, OPEN_APPEND).anyMatch(this::isHeldThroughoutBackup);
     }
 
@@ -129,7 +147,8 @@ final class RestoreChecker {
                 .mapToLong(flush -> flush.request().offset())
                 .reduce(open.response().length(), Math::max);
         return open.precedes(backup)
-                && selectAcknowledgedFlushes(open).anyMatch(flush -> flush.request().offset() > sentOffset);
+                && selectAcknowledgedFlushes(open)
+                        .anyMatch(flush -> flush.request().offset() > sentOffset);
     }
 
     private Stream<Operation> selectAcknowledgedFlushes(Operation open) {

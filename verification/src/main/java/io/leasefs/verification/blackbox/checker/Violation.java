@@ -20,6 +20,7 @@ public record Violation(Kind kind, String scope, String message, List<Operation>
         ENDED_LEASE_REPORTED_OPEN,
         WRONG_END_MARK,
         WRONG_ACCESS_DECISION,
+        UNREADABLE_DURING_OUTAGE,
         NOT_RECOVERED,
         UNCHECKED_EXCEPTION,
         TOO_FEW_SUCCESSES

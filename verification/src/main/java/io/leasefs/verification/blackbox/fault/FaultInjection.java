@@ -1,15 +1,11 @@
 package io.leasefs.verification.blackbox.fault;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.cluster.LocalNode;
 import io.leasefs.cli.common.Deadline;
 import io.leasefs.protocol.wire.StorageStatus;
 import io.leasefs.verification.blackbox.fault.LinkProxy.Link;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -25,6 +21,8 @@ import java.util.stream.IntStream;
 final class FaultInjection {
     private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(2);
     private static final double BLOCKED_LINK_FRACTION = 0.15;
+    private static final int FLAP_COUNT = 4;
+    private static final long MAX_REMAINING_BYTES = 16 << 20;
 
     /**
      * Only this many chunk servers ever lose data, so one replica of every acknowledged byte always survives,
@@ -37,13 +35,20 @@ final class FaultInjection {
     private final Random random;
     private final Duration duration;
     private final Consumer<String> log;
+    private final OutageCheck outageCheck;
 
-    FaultInjection(ProxiedCluster proxiedCluster, Random random, Duration duration, Consumer<String> log) {
+    FaultInjection(
+            ProxiedCluster proxiedCluster,
+            Random random,
+            Duration duration,
+            Consumer<String> log,
+            OutageCheck outageCheck) {
         this.proxiedCluster = proxiedCluster;
         this.cluster = proxiedCluster.getCluster();
         this.random = random;
         this.duration = duration;
         this.log = log;
+        this.outageCheck = outageCheck;
     }
 
     void injectFault(FaultType type) throws IOException, InterruptedException {
@@ -83,6 +88,9 @@ final class FaultInjection {
             case REBALANCE ->
                 procedure.drainAndRebalance(
                         shuffleNodes(cluster.getChunkServers()).getFirst());
+            case FLAP_CHUNK_SERVERS -> flapChunkServers();
+            case FILL_DISKS -> fillDisks();
+            case ISOLATE_ZONE, KILL_ZONE, DESTROY_ZONE -> failZone(type);
         }
         log.accept("undone");
     }
@@ -125,7 +133,7 @@ final class FaultInjection {
         Thread.sleep(duration.dividedBy(2));
         log.accept("killing the others, and replacing the data directory of " + damaged);
         LocalCluster.killNodes(servers);
-        replaceDataDirectory(damaged);
+        replaceDataDirectory(damaged, isRollBack);
         List<LocalNode> forgetfulMajority = servers.subList(0, servers.size() / 2 + 1);
         cluster.startNodes(forgetfulMajority);
         Thread.sleep(duration.dividedBy(2).plusSeconds(1));
@@ -144,7 +152,7 @@ final class FaultInjection {
         }
         log.accept("killing " + damaged + " and replacing its data directory");
         damaged.kill();
-        replaceDataDirectory(damaged);
+        replaceDataDirectory(damaged, isRollBack);
         cluster.startNode(damaged);
     }
 
@@ -159,33 +167,77 @@ final class FaultInjection {
         }
     }
 
-    /** The node is paused meanwhile, so the copy is what a crash at that instant would leave. */
     private void copyDataDirectory(LocalNode node) throws IOException, InterruptedException {
         log.accept("copying the data directory of " + node);
-        node.pause();
-        int exitStatus = new ProcessBuilder(
-                        "cp",
-                        "-a",
-                        node.getDataDirectory().toString(),
-                        getCopyPath(node).toString())
-                .start()
-                .waitFor();
-        node.resume();
-        if (exitStatus != 0) {
-            throw new IOException("cp of %s exited with status %d".formatted(node.getDataDirectory(), exitStatus));
+        DirectoryFaults.saveCopy(node, node.getDataDirectory());
+    }
+
+    private static void replaceDataDirectory(LocalNode node, boolean isRollBack)
+            throws IOException, InterruptedException {
+        if (isRollBack) {
+            DirectoryFaults.restoreCopy(node, node.getDataDirectory());
+        } else {
+            DirectoryFaults.emptyDirectory(node.getDataDirectory());
         }
     }
 
-    /** Deletes the data directory, and moves the copy there if one was made. */
-    static void replaceDataDirectory(LocalNode node) throws IOException {
-        MoreFiles.deleteRecursively(node.getDataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
-        if (Files.exists(getCopyPath(node))) {
-            Files.move(getCopyPath(node), node.getDataDirectory());
+    /** After a failover, two servers restart in turn, and each is killed before the other one returns. */
+    private void flapChunkServers() throws IOException, InterruptedException {
+        List<LocalNode> servers = shuffleNodes(cluster.getChunkServers()).subList(0, 2);
+        log.accept("restarting %s in turn".formatted(servers));
+        servers.getFirst().kill();
+        new OperatorProcedure(proxiedCluster, random, duration, log).transferLeadership();
+        for (int index = 1; index <= FLAP_COUNT; index++) {
+            servers.get(index % 2).kill();
+            cluster.startNode(servers.get((index + 1) % 2));
+            Thread.sleep(duration.dividedBy(FLAP_COUNT));
+        }
+        cluster.startNodes(servers);
+    }
+
+    /** Fills all disks in half of the calls. A server with a full disk may also be restarted. */
+    private void fillDisks() throws IOException, InterruptedException {
+        List<LocalNode> allServers = cluster.getChunkServers();
+        List<LocalNode> servers = random.nextBoolean() ? allServers : pickNodes(allServers, allServers.size());
+        long remainingBytes = random.nextBoolean() ? 0 : random.nextLong(MAX_REMAINING_BYTES);
+        log.accept("leaving %d bytes free on %s".formatted(remainingBytes, servers));
+        for (LocalNode server : servers) {
+            SmallFileSystems.fillFileSystem(server, remainingBytes);
+        }
+        Thread.sleep(duration);
+        if (random.nextBoolean()) {
+            killNodes(pickNodes(servers, Math.min(servers.size(), 3)));
+        }
+        for (LocalNode server : servers) {
+            SmallFileSystems.deleteFiller(server);
         }
     }
 
-    private static Path getCopyPath(LocalNode node) {
-        return node.getDataDirectory().resolveSibling(node.getName() + ".copy");
+    /** The clients stay outside the zone, and must be served throughout. */
+    private void failZone(FaultType type) throws IOException, InterruptedException {
+        // The first zone has the chunk servers that other faults damage.
+        List<LocalNode> nodes = proxiedCluster.listZoneNodes(
+                type == FaultType.DESTROY_ZONE ? 0 : random.nextInt(ProxiedCluster.ZONE_COUNT));
+        proxiedCluster.waitForCatchUp();
+        waitForRepair();
+        if (type == FaultType.ISOLATE_ZONE) {
+            List<Integer> side = nodes.stream().map(cluster.getNodes()::indexOf).toList();
+            setBlockedLinks(
+                    nodes + " from the others", link -> side.contains(link.sender()) != side.contains(link.receiver()));
+        } else {
+            log.accept("killing " + nodes);
+            LocalCluster.killNodes(nodes);
+        }
+        if (type == FaultType.DESTROY_ZONE) {
+            for (LocalNode node : nodes) {
+                DirectoryFaults.emptyDirectory(node.getDataDirectory());
+            }
+        }
+        Thread.sleep(duration);
+        outageCheck.checkService();
+        proxiedCluster.getProxy().setBlockedLinks(Set.of());
+        cluster.startNodes(nodes);
+        proxiedCluster.waitForCatchUp();
     }
 
     private void isolateLeader(FaultType type) throws IOException, InterruptedException {
@@ -203,6 +255,12 @@ final class FaultInjection {
     }
 
     private void blockLinks(String description, Predicate<Link> isBlocked) throws InterruptedException {
+        setBlockedLinks(description, isBlocked);
+        Thread.sleep(duration);
+        proxiedCluster.getProxy().setBlockedLinks(Set.of());
+    }
+
+    private void setBlockedLinks(String description, Predicate<Link> isBlocked) {
         Set<Link> links = new HashSet<>();
         streamProcesses()
                 .forEach(sender -> streamProcesses()
@@ -211,8 +269,6 @@ final class FaultInjection {
                         .forEach(links::add));
         log.accept("blocking " + description);
         proxiedCluster.getProxy().setBlockedLinks(links);
-        Thread.sleep(duration);
-        proxiedCluster.getProxy().setBlockedLinks(Set.of());
     }
 
     private IntStream streamProcesses() {

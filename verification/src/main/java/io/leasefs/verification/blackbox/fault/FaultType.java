@@ -24,7 +24,12 @@ public enum FaultType {
     BLOCK_RANDOM_LINKS(Target.NETWORK),
     TRANSFER_LEADERSHIP(Target.METADATA),
     SET_MEMBERS(Target.METADATA),
-    REBALANCE(Target.CHUNK);
+    REBALANCE(Target.CHUNK),
+    FLAP_CHUNK_SERVERS(Target.METADATA, Target.CHUNK),
+    FILL_DISKS(Target.CHUNK),
+    ISOLATE_ZONE(Target.values()),
+    KILL_ZONE(Target.values()),
+    DESTROY_ZONE(Target.values());
 
     /** What a fault controls. Faults overlap in time only if they share no target. */
     enum Target {

@@ -28,7 +28,7 @@ public final class LocalFaults {
         }
     }
 
-    public Fault createFault(FaultType type) {
+    public Fault createFault(FaultType type, OutageCheck outageCheck) {
         return (random, log) -> {
             List<Lock> heldLocks = type.getTargets().stream().map(locks::get).toList();
             heldLocks.forEach(Lock::lock);
@@ -40,7 +40,8 @@ public final class LocalFaults {
                 }
                 Duration duration =
                         maxFaultDuration.multipliedBy(random.nextInt(10, 101)).dividedBy(100);
-                new FaultInjection(proxiedCluster, random, duration, step -> log.accept(type + ": " + step))
+                new FaultInjection(
+                                proxiedCluster, random, duration, step -> log.accept(type + ": " + step), outageCheck)
                         .injectFault(type);
             } finally {
                 heldLocks.forEach(Lock::unlock);

@@ -60,7 +60,7 @@ final class OperatorProcedure {
         for (LocalNode server : removedServers) {
             if (random.nextBoolean()) {
                 log.accept("emptying the data directory of " + server);
-                FaultInjection.replaceDataDirectory(server);
+                DirectoryFaults.emptyDirectory(server.getDataDirectory());
             }
         }
         cluster.startNodes(removedServers);

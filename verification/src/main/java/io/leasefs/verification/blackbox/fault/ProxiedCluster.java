@@ -7,6 +7,7 @@ import io.leasefs.cli.cluster.Launcher;
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.cluster.LocalNode;
 import io.leasefs.cli.common.Deadline;
+import io.leasefs.cli.node.NodeConfigFiles;
 import io.leasefs.protocol.transport.PortRange;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.MetadataServerStatus;
@@ -26,11 +27,14 @@ import java.util.Optional;
  * its source host at the proxy. Status probes go to 127.0.0.1 directly, so they work during a partition.
  */
 public final class ProxiedCluster implements AutoCloseable {
+    public static final int ZONE_COUNT = 3;
+
     private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(1);
     private static final String OPERATOR_HOSTS_FILE_NAME = "operator.hosts";
 
     private final LocalCluster cluster;
     private final LinkProxy proxy;
+    private final SmallFileSystems fileSystems = new SmallFileSystems();
 
     /** Creates the cluster below {@code parentDirectory}, and starts no node. */
     public ProxiedCluster(Path parentDirectory, ClusterSettings settings, int clientCount) throws IOException {
@@ -59,6 +63,33 @@ public final class ProxiedCluster implements AutoCloseable {
         return cluster;
     }
 
+    /** Prefixes the failure domain of each chunk server with its zone. It must precede the first start. */
+    public void assignZones() throws IOException {
+        for (LocalNode server : cluster.getChunkServers()) {
+            writeProperty(
+                    server, NodeConfigFiles.FAILURE_DOMAIN, "zone-%d/%s".formatted(getZoneIndex(server) + 1, server));
+        }
+    }
+
+    /** Gives each chunk server a file system of {@code sizeBytes}. It must precede the first start. */
+    public void limitDiskSize(long sizeBytes) throws IOException, InterruptedException {
+        for (LocalNode server : cluster.getChunkServers()) {
+            fileSystems.mountFileSystem(server, sizeBytes);
+        }
+    }
+
+    List<LocalNode> listZoneNodes(int zoneIndex) {
+        return cluster.getNodes().stream()
+                .filter(node -> getZoneIndex(node) == zoneIndex)
+                .toList();
+    }
+
+    private int getZoneIndex(LocalNode node) {
+        List<LocalNode> peers =
+                node.getRole() == LocalNode.Role.CHUNK ? cluster.getChunkServers() : cluster.getMetadataServers();
+        return peers.indexOf(node) * ZONE_COUNT / peers.size();
+    }
+
     LinkProxy getProxy() {
         return proxy;
     }
@@ -78,9 +109,14 @@ public final class ProxiedCluster implements AutoCloseable {
 
     /** Sets {@code metadata.addresses} for the next start of {@code node}. */
     static void writeMemberAddresses(LocalNode node, List<LocalNode> members) throws IOException {
-        String text = Files.readString(node.getConfigFile());
-        Files.writeString(
-                node.getConfigFile(), text.replaceFirst("(?<=metadata\\.addresses=).*", joinAddresses(members)));
+        writeProperty(node, "metadata.addresses", joinAddresses(members));
+    }
+
+    private static void writeProperty(LocalNode node, String key, String value) throws IOException {
+        List<String> lines = new ArrayList<>(Files.readAllLines(node.getConfigFile()));
+        lines.removeIf(line -> line.startsWith(key + "="));
+        lines.add(key + "=" + value);
+        Files.write(node.getConfigFile(), lines);
     }
 
     /** Starts {@code leasefs admin arguments}, which bypasses the proxy. Its stderr goes to its stdout. */
@@ -176,7 +212,9 @@ public final class ProxiedCluster implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        try (cluster) {
+        try (cluster;
+                fileSystems) {
+            LocalCluster.killNodes(cluster.getNodes());
             proxy.close();
         }
     }

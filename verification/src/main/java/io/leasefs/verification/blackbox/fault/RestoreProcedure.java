@@ -31,7 +31,7 @@ public final class RestoreProcedure {
     public void destroyMetadataServers() throws IOException, InterruptedException {
         LocalCluster.killNodes(cluster.getMetadataServers());
         for (LocalNode server : cluster.getMetadataServers()) {
-            FaultInjection.replaceDataDirectory(server);
+            DirectoryFaults.emptyDirectory(server.getDataDirectory());
         }
         Thread.sleep(OUTAGE_DURATION);
     }
@@ -40,7 +40,8 @@ public final class RestoreProcedure {
     public void restoreBackup() throws IOException, InterruptedException {
         List<LocalNode> servers = cluster.getMetadataServers();
         LocalNode first = servers.getFirst();
-        operator.retryCommand("restore", backupFile, "--config", first.getConfigFile().toString());
+        operator.retryCommand(
+                "restore", backupFile, "--config", first.getConfigFile().toString());
         ProxiedCluster.writeMemberAddresses(first, List.of(first));
         cluster.startNode(first);
         ProxiedCluster.writeMemberAddresses(first, servers);

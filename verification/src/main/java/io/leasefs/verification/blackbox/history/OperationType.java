@@ -35,6 +35,8 @@ public enum OperationType {
     FOLLOW(Category.FILE),
     /** A follower reached the end of a closed file. The operation starts when the follower opens the file. */
     FOLLOW_TO_END(Category.FILE),
+    /** While a zone is unavailable: reads the file up to its proven length, which must succeed. */
+    OUTAGE_READ(Category.FILE),
     /** After the faults: waits until the file is closed, then reads it. */
     FINAL_READ(Category.FILE),
     /** After the faults: waits until every chunk of the file has three replicas. */
@@ -72,7 +74,17 @@ public enum OperationType {
     /** Returns whether only some loads have this type. */
     public boolean isOptional() {
         return switch (this) {
-            case MKDIR_IF_ABSENT, STAT_LENGTH, TRASH, RESTORE, FORBIDDEN_CALL, BACKUP, RESTORED_READ, SALVAGED_READ, UNCHECKED_EXCEPTION, FAULT -> true;
+            case MKDIR_IF_ABSENT,
+                    STAT_LENGTH,
+                    TRASH,
+                    RESTORE,
+                    FORBIDDEN_CALL,
+                    OUTAGE_READ,
+                    BACKUP,
+                    RESTORED_READ,
+                    SALVAGED_READ,
+                    UNCHECKED_EXCEPTION,
+                    FAULT -> true;
             default -> false;
         };
     }

@@ -1,10 +1,5 @@
 package io.leasefs.verification.blackbox.workload;
 
-import io.leasefs.verification.blackbox.checker.HistoryChecker;
-import java.util.stream.Collectors;
-import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import static io.leasefs.verification.blackbox.workload.ClientProcess.waitForResult;
 
 import com.google.common.base.Throwables;
@@ -14,6 +9,7 @@ import io.leasefs.client.FileStatus;
 import io.leasefs.client.ListingPage;
 import io.leasefs.client.write.AsyncWriter;
 import io.leasefs.protocol.error.NotFoundException;
+import io.leasefs.verification.blackbox.checker.HistoryChecker;
 import io.leasefs.verification.blackbox.history.History;
 import io.leasefs.verification.blackbox.history.Operation;
 import io.leasefs.verification.blackbox.history.OperationType;
@@ -26,8 +22,12 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Records the state of every scope once the faults have ended. It closes no file, so files must close by themselves. */
 public final class FinalVerifier {
@@ -50,9 +50,14 @@ public final class FinalVerifier {
 
     /** Appends to {@code history}. Once {@code timeout} has passed, each remaining scope gets one attempt. */
     public static void recordFinalState(
-            List<Operation> operations, History history, ClientFactory clientFactory, Duration timeout) throws IOException {
+            List<Operation> operations, History history, ClientFactory clientFactory, Duration timeout)
+            throws IOException {
         try (ClientProcess process = clientFactory.startClient(0)) {
-            FinalVerifier verifier = new FinalVerifier(process.getClient(), history, timeout, HistoryChecker.findBackup(operations).isPresent());
+            FinalVerifier verifier = new FinalVerifier(
+                    process.getClient(),
+                    history,
+                    timeout,
+                    HistoryChecker.findBackup(operations).isPresent());
             listScopes(operations, operation -> operation.hasType(OperationType.TRASH))
                     .forEach(verifier::restoreIfDeleted);
             listScopes(
@@ -101,11 +106,12 @@ public final class FinalVerifier {
 
     private void verifyFile(String path) {
         ReaderWorker reader = new ReaderWorker(client, recorder, new Random(path.hashCode()));
-        Response read = recordWithRetries(isRestored ? OperationType.RESTORED_READ : OperationType.FINAL_READ, path, () -> {
-            FileStatus status = waitForResult(client.getStatus(path));
-            checkClosed(status);
-            return reader.readFile(path).withEndUnproven(status.isEndUnproven());
-        });
+        Response read =
+                recordWithRetries(isRestored ? OperationType.RESTORED_READ : OperationType.FINAL_READ, path, () -> {
+                    FileStatus status = waitForResult(client.getStatus(path));
+                    checkClosed(status);
+                    return reader.readFile(path).withEndUnproven(status.isEndUnproven());
+                });
         if (read.isRejectedWith("NOT_FOUND")) {
             return;
         }
@@ -119,19 +125,24 @@ public final class FinalVerifier {
         recordWithRetries(
                 OperationType.FINAL_TREE,
                 tree,
-                () -> NamespaceWorker.describeStatuses(tree, isRestored ? listEntriesIfPresent(tree) : listRecoveredEntries(tree)));
+                () -> NamespaceWorker.describeStatuses(
+                        tree, isRestored ? listEntriesIfPresent(tree) : listRecoveredEntries(tree)));
     }
 
     /** A salvaged file starts with the id of its writer, which gives the path of its source. */
     private void readSalvagedFiles(List<Operation> operations) throws IOException {
         Map<Long, String> pathsByWriterId = operations.stream()
                 .filter(open -> open.hasType(OperationType.OPEN_NEW) || open.hasType(OperationType.OPEN_APPEND))
-                .collect(Collectors.toMap(open -> open.request().writerId(), open -> open.request().scope()));
+                .collect(Collectors.toMap(
+                        open -> open.request().writerId(),
+                        open -> open.request().scope()));
         ReaderWorker reader = new ReaderWorker(client, recorder, new Random(1));
         for (FileStatus status : listEntriesIfPresent(SALVAGE_DIRECTORY)) {
             Matcher name = SALVAGED_NAME.matcher(status.getName());
             byte[] content = reader.readBytes(status.path());
-            String path = content.length < Long.BYTES ? null : pathsByWriterId.get(ByteBuffer.wrap(content).getLong());
+            String path = content.length < Long.BYTES
+                    ? null
+                    : pathsByWriterId.get(ByteBuffer.wrap(content).getLong());
             if (name.matches() && path != null) {
                 recorder.recordCall(
                         Request.forPath(OperationType.SALVAGED_READ, path, status.path(), ""),

@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,6 +21,7 @@ public final class Load implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Load.class);
     private static final int HADOOP_READER_COUNT = 3;
     private static final int MOUNT_READER_COUNT = 2;
+    private static final int OUTAGE_READER_COUNT = 16;
     private static final int MAX_STEP_DELAY_MILLIS = 30;
     private static final int MAX_EXTRA_DELAY_MILLIS = 150;
     private static final int MAX_RARE_STEP_DELAY_MILLIS = 2000;
@@ -52,6 +55,20 @@ public final class Load implements AutoCloseable {
             load.startExtraLoad(clientFactory.startClient(0), extraLoad);
         }
         return load;
+    }
+
+    /** Reads the proven prefix of every file, concurrently. */
+    public void recordOutageReads() {
+        var reader = new ReaderWorker(
+                processes.getFirst().getClient(), new OperationRecorder(history, "outage-reader"), new Random(1));
+        try (ExecutorService executor = Executors.newFixedThreadPool(
+                OUTAGE_READER_COUNT,
+                Thread.ofPlatform()
+                        .uncaughtExceptionHandler(
+                                (_, error) -> history.recordUncheckedException("outage-reader", error))
+                        .factory())) {
+            targets.listFiles().forEach(path -> executor.execute(() -> reader.recordOutageRead(path)));
+        }
     }
 
     private void startClient(ClientProcess process, OperationRecorder recorder) {

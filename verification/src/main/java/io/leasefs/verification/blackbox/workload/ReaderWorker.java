@@ -48,7 +48,16 @@ final class ReaderWorker {
 
     /** Reads the file up to the length that was visible when it was opened. */
     Response readFile(String path) throws IOException {
-        AsyncReader reader = waitForResult(client.openFile(path));
+        return readRecords(path, waitForResult(client.openFile(path)));
+    }
+
+    void recordOutageRead(String path) {
+        recorder.recordCall(
+                Request.forScope(OperationType.OUTAGE_READ, path),
+                () -> readRecords(path, waitForResult(client.openPrefix(path))));
+    }
+
+    private Response readRecords(String path, AsyncReader reader) throws IOException {
         long length = reader.getLength();
         RecordCodec codec = new RecordCodec(path);
         try (InputStream input = openStream(reader, false)) {

@@ -53,6 +53,10 @@ final class SharedTargets {
         files.add(path);
     }
 
+    synchronized List<String> listFiles() {
+        return List.copyOf(files);
+    }
+
     /** Picks one of the newest files, or occasionally any file. */
     synchronized Optional<String> pickFile(Random random) {
         int firstIndex = random.nextDouble() < OLD_FILE_PROBABILITY ? 0 : Math.max(0, files.size() - activeFileCount);

@@ -105,7 +105,12 @@ class RestoreCheckerTest {
 
     @Test
     void rejectsInterruptedFileWithoutEndMark() {
-        putFileOperation(100, RESTORED_READ, 0, 0, Response.ofSegments(List.of(FIRST_SEGMENT)).withEndUnproven(false));
+        putFileOperation(
+                100,
+                RESTORED_READ,
+                0,
+                0,
+                Response.ofSegments(List.of(FIRST_SEGMENT)).withEndUnproven(false));
         assertThat(findViolationKinds()).containsExactly(Kind.WRONG_END_MARK);
     }
 
@@ -143,7 +148,8 @@ class RestoreCheckerTest {
     }
 
     private void putRestoredContent(Segment segment) {
-        putFileOperation(100, RESTORED_READ, 0, 0, Response.ofSegments(List.of(segment)).withEndUnproven(true));
+        putFileOperation(
+                100, RESTORED_READ, 0, 0, Response.ofSegments(List.of(segment)).withEndUnproven(true));
     }
 
     private void putSalvagedContent(Segment... segments) {
