@@ -82,9 +82,14 @@ linear and would reveal the key to a reader, so the hash is SipHash. It covers t
 
 ## Version 1
 
-Only the next header confirms a length, and there is no search. That returns no nested packet, but a damaged length or offset hides the packets up to the next index entry, and in a scan all later ones.
-The scan still looks for intact packets behind such a header, only to report the tail as synced, so that a recovery waits instead of cutting them. A wrong guess there costs a wait.
-Keeping the old search for old data was rejected, because it can return wrong bytes, and the other two replicas supply what this one hides.
+**First attempt: no search.** Only the next header confirmed a length, so a damaged length or offset hid all later packets of an open replica, on the guess that "the other two replicas supply
+them". That lost data which 0.3.0 recovers. With one replica rolled back and one zeroed header in each of the others, the short replica's clean end closed the file at 80,000 of 200,000 bytes.
+The simulator had been told to spare those headers, so it could not object.
+
+**Now the search is back**, and `Version1Framing` judges the first run of packets behind a damaged header. Position minus offset grows by one header per stored packet, so a nested run has too many headers
+for the next stored packet. A run is stored if it is longer than a payload, if the damaged header's offset leads to it, or if the next packet agrees. Without a next packet it counts as nested if the damaged header's length covers it, or if
+no trace of a header follows it. A skipped run is reported by its end offset, and blocks a close below that offset, so a wrong guess that way costs a wait.
+One case cannot be decided: a destroyed header of a replica's last packet, whose payload is whole packets of the same file id, has the same bytes as a destroyed empty packet before stored ones.
 
 ## The finalization
 

@@ -49,11 +49,10 @@ record StoredPacket(
         return packets;
     }
 
-    /** Flips a bit, as often in the header as in the payload. A damaged header of version 1 would hide later packets too, so it is spared. */
+    /** Flips a bit, as often in the header as in the payload. */
     void flipBit(Scheduler scheduler) {
-        int startIndex = epoch == Packets.NO_EPOCH ? Packets.VERSION_1_HEADER_BYTES : 0;
-        int endIndex = epoch != Packets.NO_EPOCH && scheduler.drawChance(0.5) ? Packets.HEADER_BYTES : lengthBytes;
-        disk.flipBit(path, position + scheduler.getRandom().nextInt(startIndex, endIndex));
+        int endIndex = scheduler.drawChance(0.5) ? Packets.getHeaderLength(epoch) : lengthBytes;
+        disk.flipBit(path, position + scheduler.getRandom().nextInt(endIndex));
     }
 
     /** Replaces the first {@code byteCount} bytes with zeros. */

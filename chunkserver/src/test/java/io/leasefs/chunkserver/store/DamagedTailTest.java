@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -323,14 +324,82 @@ final class DamagedTailTest {
                 UnsealedReplica replica = loadWithBytes(position, (byte) (storedBytes[position] ^ mask));
 
                 assertNestedPacketIsIgnored(replica);
-                if (hasNextPacket && replica.getDamage().getLaterExtentsCount() == 0) {
-                    assertThat(position - packetPosition)
-                            .as("the index of a length or offset byte")
-                            .isBetween(Packets.LENGTH_INDEX, Packets.VERSION_1_HEADER_BYTES - 1);
-                    assertThat(replica.getDamage().getTail()).isEqualTo(ReplicaDamage.Tail.DAMAGED);
+                assertThat(replica.getDamage().getLaterExtentsList()).hasSize(hasNextPacket ? 1 : 0);
+            }
+        }
+    }
+
+    /** Each packet in turn loses its header or one bit of it, while the last packet is intact or torn. */
+    @ParameterizedTest
+    @CsvSource({"LOG, 700", "FILE, 700", "FILE, 20000", "FILE, 65536"})
+    void findsEveryIntactPacketOfVersion1(StoreType storeType, int payloadBytes) throws IOException {
+        epoch = Packets.NO_EPOCH;
+        UnsealedReplica replica = createReplica(storeType);
+        List<byte[]> packets = new ArrayList<>();
+        for (int length : new int[] {payloadBytes, payloadBytes - 1, 0, payloadBytes - 2, payloadBytes - 3}) {
+            packets.add(appendPacket(replica, createRandomBytes(length), true));
+        }
+        locatePacket(storeType, appendPacket(replica, createRandomBytes(LAST_PAYLOAD_BYTES), true));
+
+        for (int tornBytes : new int[] {0, SECTOR_BYTES, endPosition - packetPosition}) {
+            for (byte[] damagedPacket : packets) {
+                int position = Bytes.indexOf(storedBytes, damagedPacket);
+                for (int index = -1; index < Packets.VERSION_1_HEADER_BYTES; index++) {
+                    byte[] bytes = storedBytes.clone();
+                    Arrays.fill(bytes, endPosition - tornBytes, endPosition, (byte) 0);
+                    if (index < 0) {
+                        Arrays.fill(bytes, position, position + Packets.VERSION_1_HEADER_BYTES, (byte) 0);
+                    } else {
+                        bytes[position + index] ^= 0x40;
+                    }
+                    UnsealedReplica loaded = loadWithBytes(0, bytes);
+
+                    assertThat(loaded.getDamage().getSkippedEndOffset()).isZero();
+                    for (byte[] packet : packets) {
+                        if (!Arrays.equals(packet, damagedPacket) && packet.length > Packets.VERSION_1_HEADER_BYTES) {
+                            ByteBuf actual =
+                                    loaded.readPackets(Packets.getStartOffset(Unpooled.wrappedBuffer(packet), 0), 1);
+                            assertThat(ByteBufUtil.getBytes(actual, 0, packet.length))
+                                    .isEqualTo(packet);
+                            actual.release();
+                        }
+                    }
                 }
             }
         }
+    }
+
+    /** The file is a stored replica with the same file id, so its packets of 64 KiB contain shorter ones. */
+    @Test
+    void skipsNestedReplicaOfVersion1AfterDestroyedHeader() throws IOException {
+        epoch = Packets.NO_EPOCH;
+        byte[] content = Bytes.concat(IntStream.range(0, 200)
+                .mapToObj(index -> encodePacket(1000L * index, createRandomBytes(1000), true))
+                .toArray(byte[][]::new));
+        UnsealedReplica replica = createReplica(StoreType.FILE);
+        int length = Packets.MAX_PAYLOAD_BYTES;
+        appendPacket(replica, Arrays.copyOfRange(content, 0, length), false);
+        byte[] damagedPacket = appendPacket(replica, Arrays.copyOfRange(content, length, 2 * length), false);
+        appendPacket(replica, Arrays.copyOfRange(content, 2 * length, 3 * length), true);
+        locatePacket(StoreType.FILE, damagedPacket);
+
+        UnsealedReplica loaded = loadWithBytes(packetPosition, new byte[Packets.VERSION_1_HEADER_BYTES]);
+
+        assertThat(loaded.getDamage().getLaterExtentsList())
+                .containsExactly(TestPackets.createProgress(2L * length, 3L * length, 3L * length));
+        assertThatThrownBy(() -> loaded.readPackets(100_000, 1)).isInstanceOf(IOException.class);
+    }
+
+    @Test
+    void reportsSkippedPacketOfVersion1() throws IOException {
+        epoch = Packets.NO_EPOCH;
+        writeNestedPacket(StoreType.FILE, false);
+
+        ReplicaDamage damage = loadWithBytes(packetPosition, new byte[Packets.VERSION_1_HEADER_BYTES])
+                .getDamage();
+
+        assertThat(damage.getSkippedEndOffset()).isEqualTo(FIRST_PAYLOAD_BYTES + 4);
+        assertThat(damage.getTail()).isEqualTo(ReplicaDamage.Tail.DAMAGED);
     }
 
     @Test

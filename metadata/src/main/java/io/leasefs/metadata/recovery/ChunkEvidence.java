@@ -60,10 +60,11 @@ record ChunkEvidence(int chunkIndex, List<FenceResult> answers, boolean isComple
         long endOffset = mergeExtents().getEndOffset();
         List<ReplicaDamage> damages =
                 streamReplicas().map(FenceResult::getDamage).toList();
-        // A read error may hide intact packets. Those after it show that the shorter replicas may be rolled back.
+        // A read error or a skipped packet may hide acknowledged bytes, so the shorter replicas may be rolled back.
         if (!isComplete
                 || damages.stream()
-                        .anyMatch(damage -> damage.getHasReadError() && countExtentsAfter(damage, endOffset) > 0)) {
+                        .anyMatch(damage -> damage.getSkippedEndOffset() > endOffset
+                                || (damage.getHasReadError() && countExtentsAfter(damage, endOffset) > 0))) {
             return false;
         }
         return damages.stream()

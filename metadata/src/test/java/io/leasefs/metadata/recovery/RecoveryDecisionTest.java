@@ -124,6 +124,23 @@ class RecoveryDecisionTest {
     }
 
     @Test
+    void shortReplicaProvesNoEndBeforeSkippedPackets() {
+        FenceResult.Builder damaged = createDamaged(120, Tail.DAMAGED).toBuilder();
+        damaged.getDamageBuilder().setSkippedEndOffset(200);
+        FenceResult rolledBack = createRestarted(0, 100, 100);
+
+        assertThat(decideRecovery(
+                        0, 0, List.of(createEvidence(0, true, rolledBack, rolledBack, damaged.build())), false))
+                .isEqualTo(new EndDamaged(0, 120));
+        assertThat(decideRecovery(
+                        0,
+                        0,
+                        List.of(createEvidence(0, true, rolledBack, createRestarted(0, 200, 200), damaged.build())),
+                        false))
+                .isEqualTo(new CloseFile(200, List.of(createSeal(0, 0, 200))));
+    }
+
+    @Test
     void acceptsTornTailOnlyIfAllThreeReplicasArePresent() {
         FenceResult torn = createDamaged(100, Tail.INVALID);
 

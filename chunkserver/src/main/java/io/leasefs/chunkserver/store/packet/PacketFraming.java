@@ -10,7 +10,7 @@ import java.util.OptionalInt;
  * Recognizes the packets of one replica in a buffer with its stored bytes.
  *
  * <p>A stored header of version 2 has a tag: a hash of its fields and its position, with a key that never leaves the disk. No payload
- * can therefore contain a header that passes, and a search may start at any byte. Version 1 has no tag, and permits no search.
+ * can therefore contain a header that passes, and a search may start at any byte. Version 1 has no tag, and needs {@link Version1Framing}.
  *
  * @param epoch {@link Packets#NO_EPOCH} for version 1
  * @param bufferPosition the position of the buffer's index 0 among the stored bytes
@@ -31,8 +31,14 @@ record PacketFraming(long fileId, long epoch, long tagKey, long bufferPosition) 
         return Packets.getHeaderLength(epoch);
     }
 
-    boolean permitsSearch() {
-        return epoch != Packets.NO_EPOCH;
+    boolean isVersion1() {
+        return epoch == Packets.NO_EPOCH;
+    }
+
+    /** Returns whether one or more packets with {@code payloadBytes} in total can occupy {@code storedBytes}. */
+    boolean isWholePackets(long storedBytes, long payloadBytes) {
+        long headerBytes = storedBytes - payloadBytes;
+        return payloadBytes >= 0 && headerBytes > 0 && headerBytes % getHeaderLength() == 0;
     }
 
     boolean isIntact(ByteBuf buffer, int index) {
@@ -46,15 +52,15 @@ record PacketFraming(long fileId, long epoch, long tagKey, long bufferPosition) 
 
     /** Returns the length of the packet that is known to start at {@code index}, if its tag or the next header confirms it. */
     OptionalInt findPacketLength(ByteBuf buffer, int index) {
-        boolean isConfirmed = epoch == Packets.NO_EPOCH
-                ? isFollowedByNextHeader(buffer, index) || isIntact(buffer, index)
-                : hasIntactHeader(buffer, index);
-        return isConfirmed
+        if (isVersion1()) {
+            return new Version1Framing(this, buffer).findPacketLength(index);
+        }
+        return hasIntactHeader(buffer, index)
                 ? OptionalInt.of(getHeaderLength() + Packets.getPayloadLength(buffer, index))
                 : OptionalInt.empty();
     }
 
-    private boolean matchesHeader(ByteBuf buffer, int index) {
+    boolean matchesHeader(ByteBuf buffer, int index) {
         return buffer.writerIndex() - index >= getHeaderLength()
                 && Packets.getFileId(buffer, index) == fileId
                 && Packets.hasValidHeader(buffer, index)
@@ -69,15 +75,5 @@ record PacketFraming(long fileId, long epoch, long tagKey, long bufferPosition) 
                 .putBytes(ByteBufUtil.getBytes(buffer, index + Packets.FLAGS_INDEX, TAGGED_BYTES))
                 .hash()
                 .asInt();
-    }
-
-    /** A length of 0 proves nothing, because a payload that is a stored replica starts with a header of the same offset. */
-    private boolean isFollowedByNextHeader(ByteBuf buffer, int index) {
-        if (buffer.writerIndex() - index < getHeaderLength() || Packets.getPayloadLength(buffer, index) == 0) {
-            return false;
-        }
-        int nextIndex = index + getHeaderLength() + Packets.getPayloadLength(buffer, index);
-        return matchesHeader(buffer, nextIndex)
-                && Packets.getStartOffset(buffer, nextIndex) == Packets.getEndOffset(buffer, index);
     }
 }

@@ -21,8 +21,8 @@ public record PacketIndex(Progress extent, long packetBytes, int entryCount, lon
 
     static final PacketIndex EMPTY = new PacketIndex(Progress.getDefaultInstance(), 0, 0, new long[0], new long[0]);
 
-    /** A range of the stored packets, which begins with a packet. */
-    public record StoredRange(long position, int lengthBytes) {}
+    /** A range of the stored packets, which begins with the packet at {@code startOffset}. */
+    public record StoredRange(long startOffset, long position, int lengthBytes) {}
 
     /**
      * Returns the range that holds the {@code length} bytes at {@code offset}, cut to the extent and to 2 MiB per 1 MiB, or
@@ -35,7 +35,7 @@ public record PacketIndex(Progress extent, long packetBytes, int entryCount, lon
         int entryIndex = countEntriesUpTo(offset) - 1;
         long position = positions[entryIndex];
         long endPosition = findEndPosition(Math.min(offset + length, extent.getEndOffset()));
-        return new StoredRange(position, (int)
+        return new StoredRange(offsets[entryIndex], position, (int)
                 Math.min(endPosition - position, Math.max(Protocols.MAX_MESSAGE_PAYLOAD_BYTES, 2L * length)));
     }
 

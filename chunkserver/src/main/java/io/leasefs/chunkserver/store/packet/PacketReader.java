@@ -85,7 +85,16 @@ public record PacketReader(
         var readError = new AtomicReference<@Nullable IOException>();
         ByteBuf buffer = readBuffer(range.position(), range.lengthBytes(), readError::set);
         PacketFraming framing = getFraming(range.position());
-        int startIndex = findPacket(buffer, offset, framing);
+        int startIndex = findPacket(buffer, range.startOffset(), offset, framing);
+        if (framing.isVersion1() && !new Version1Framing(framing, buffer).isFramedUpTo(startIndex)) {
+            // Only the packets after the range can show that the search has found a nested one.
+            buffer.release();
+            long lengthBytes = Math.min(
+                    range.lengthBytes() + Version1Framing.LOOKAHEAD_BYTES,
+                    packetIndex.packetBytes() - range.position());
+            buffer = readBuffer(range.position(), (int) lengthBytes, readError::set);
+            startIndex = findPacket(buffer, range.startOffset(), offset, framing);
+        }
         if (startIndex < 0) {
             buffer.release();
             throw new DamagedReplicaException(
@@ -113,14 +122,14 @@ public record PacketReader(
         file.close();
     }
 
-    /** Returns the index of the intact packet that contains {@code offset}, or -1. {@code buffer} starts with a packet. */
-    private static int findPacket(ByteBuf buffer, long offset, PacketFraming framing) {
+    /** Returns the index of the intact packet that contains {@code offset}, or -1. {@code buffer} starts at {@code bufferOffset}. */
+    private static int findPacket(ByteBuf buffer, long bufferOffset, long offset, PacketFraming framing) {
         boolean isAtPacketStart = true;
-        for (int index = 0;
-                index <= buffer.writerIndex() - framing.getHeaderLength()
-                        && (isAtPacketStart || framing.permitsSearch()); ) {
+        for (int index = 0; index <= buffer.writerIndex() - framing.getHeaderLength(); ) {
             if (Packets.getStartOffset(buffer, index) <= offset
                     && offset < Packets.getEndOffset(buffer, index)
+                    && (index == 0
+                            || framing.isWholePackets(index, Packets.getStartOffset(buffer, index) - bufferOffset))
                     && framing.isIntact(buffer, index)) {
                 return index;
             }

@@ -42,8 +42,8 @@ final class PacketScanner {
     /** The position of the last packet that has an intact header and ends beyond the stored bytes, or -1. */
     private long truncatedPosition = -1;
 
-    /** Whether bytes that look like a packet of version 1 follow a header whose length is unconfirmed. */
-    private boolean mayHidePackets;
+    /** The greatest end offset of an intact packet of version 1 that the scan has not added. It may be a stored packet. */
+    private long skippedEndOffset;
 
     private boolean hasReadError;
     private boolean hasDeviceError;
@@ -55,12 +55,14 @@ final class PacketScanner {
 
     /** Scans up to the position {@code limitBytes}. Blocks. */
     PacketScan scanPackets(PacketReader reader, long limitBytes, SyncEvidence evidence) throws IOException {
+        int lookaheadBytes =
+                reader.packetEpoch() == Packets.NO_EPOCH ? Version1Framing.LOOKAHEAD_BYTES : MAX_PACKET_BYTES;
         long position = builder.getPacketBytes();
         while (position < limitBytes) {
             int lengthBytes = (int) Math.min(limitBytes - position, BUFFER_BYTES);
             ByteBuf buffer = reader.readBuffer(position, lengthBytes, this::recordReadError);
             try {
-                int startLimit = position + lengthBytes == limitBytes ? lengthBytes : lengthBytes - MAX_PACKET_BYTES;
+                int startLimit = position + lengthBytes == limitBytes ? lengthBytes : lengthBytes - lookaheadBytes;
                 position += scanBuffer(buffer, position, startLimit, reader.getFraming(position));
             } finally {
                 buffer.release();
@@ -85,11 +87,8 @@ final class PacketScanner {
     private int scanBuffer(ByteBuf buffer, long bufferPosition, int startLimit, PacketFraming framing) {
         int index = 0;
         while (index < Math.min(startLimit, buffer.writerIndex())) {
-            boolean isIntact = framing.isIntact(buffer, index);
-            boolean isAdded = isIntact
-                    && (isAtPacketStart || framing.permitsSearch())
-                    && addPacket(buffer, index, bufferPosition + index);
-            mayHidePackets |= isIntact && !isAtPacketStart && !framing.permitsSearch();
+            boolean isAdded =
+                    framing.isIntact(buffer, index) && addPacket(buffer, index, bufferPosition + index, framing);
             OptionalInt packetLength = OptionalInt.empty();
             if (isAdded) {
                 packetLength = OptionalInt.of(Packets.getPacketLength(buffer, index));
@@ -98,6 +97,12 @@ final class PacketScanner {
                     builder.recordHeader(buffer, index);
                 }
                 packetLength = isAtPacketStart ? framing.findPacketLength(buffer, index) : packetLength;
+                if (framing.isVersion1()) {
+                    skippedEndOffset = Math.max(
+                            skippedEndOffset,
+                            new Version1Framing(framing, buffer)
+                                    .findMaxEndOffset(index, index + packetLength.orElse(1)));
+                }
             }
             isAtPacketStart = packetLength.isPresent();
             if (isAtPacketStart && index + packetLength.getAsInt() > buffer.writerIndex()) {
@@ -110,21 +115,18 @@ final class PacketScanner {
     }
 
     /** Refuses a packet whose offset goes back, or does not match the length of the bytes before it. */
-    private boolean addPacket(ByteBuf buffer, int index, long position) {
+    private boolean addPacket(ByteBuf buffer, int index, long position, PacketFraming framing) {
         long skippedBytes = position - builder.getPacketBytes();
         if (skippedBytes > 0) {
             Progress extent = builder.getLastExtent();
-            int headerLength = Packets.getHeaderLength(buffer, index);
             long skippedPayloadBytes = Packets.getStartOffset(buffer, index) - extent.getEndOffset();
-            long skippedHeaderBytes = skippedBytes - skippedPayloadBytes;
-            if (builder.getPacketBytes() > 0
-                    && (skippedPayloadBytes < 0 || skippedHeaderBytes <= 0 || skippedHeaderBytes % headerLength != 0)) {
+            if (builder.getPacketBytes() > 0 && !framing.isWholePackets(skippedBytes, skippedPayloadBytes)) {
                 return false;
             }
             endedExtents.add(extent);
             holePositions.add(builder.getPacketBytes());
             builder.skipBytes(skippedBytes);
-            if (skippedBytes == headerLength) {
+            if (skippedBytes == framing.getHeaderLength()) {
                 // Only an empty packet is that short, and every empty packet is a flush point.
                 builder.addFlushPoint(Packets.getStartOffset(buffer, index));
             }
@@ -137,7 +139,7 @@ final class PacketScanner {
         if (position == limitBytes) {
             return Tail.INTACT;
         }
-        if (hasReadError || mayHidePackets || evidence.isSynced(position)) {
+        if (hasReadError || skippedEndOffset > builder.getLastExtent().getEndOffset() || evidence.isSynced(position)) {
             return Tail.DAMAGED;
         }
         boolean isShort = position == truncatedPosition || limitBytes - position < framing.getHeaderLength();
@@ -169,6 +171,7 @@ final class PacketScanner {
                 .addAllLaterExtents(extents.subList(1, Math.min(extents.size(), Packets.MAX_CHUNK_PACKET_COUNT)))
                 .setTail(isTruncated ? Tail.DAMAGED : tail)
                 .setHasReadError(hasReadError)
+                .setSkippedEndOffset(skippedEndOffset)
                 .setUnsyncedHoleCount(isTruncated ? 0 : unsyncedHoleCount);
         return new PacketScan(index, extents.getFirst(), damage.build(), hasDeviceError);
     }
