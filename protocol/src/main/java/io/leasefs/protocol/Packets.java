@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  *  0  u32  CRC32C of all following bytes of the packet, except the tag
  *  4  u8   flags; bit 0: the end of this packet is a flush point; bit 1: version 2;
- *          with a capture time, bit 2: key frame, bit 3: discontinuity
+ *          with a capture time, bit 2: key frame, bit 3: discontinuity, bit 4: clock step, bit 5: precedes a key frame
  *  5  u24  payload length, at most MAX_PAYLOAD_BYTES; 0 only with a flush point
  *  8  u64  file id
  * 16  u64  file offset of the payload; in version 1 the payload follows
@@ -67,8 +67,7 @@ public final class Packets {
 
     private static final int FLUSH_FLAG = 1;
 
-    private static final int KEY_FRAME_FLAG = 4;
-    private static final int DISCONTINUITY_FLAG = 8;
+    private static final int TIME_FLAGS_SHIFT = 2;
     private static final long UNKNOWN_BYTE_COUNT = 0xFFFF_FFFFL;
 
     private Packets() {}
@@ -153,10 +152,7 @@ public final class Packets {
         long epochMicros = getCaptureMicros(buffer, index);
         return epochMicros == 0
                 ? null
-                : new CaptureTime(
-                        epochMicros,
-                        hasFlag(buffer, index, KEY_FRAME_FLAG),
-                        hasFlag(buffer, index, DISCONTINUITY_FLAG));
+                : CaptureTime.fromFlags(epochMicros, buffer.getUnsignedByte(index + FLAGS_INDEX) >> TIME_FLAGS_SHIFT);
     }
 
     /**
@@ -170,7 +166,8 @@ public final class Packets {
         int payloadLength = getPayloadLength(buffer, index);
         long offset = getStartOffset(buffer, index);
         long captureMicros = getCaptureMicros(buffer, index);
-        int allowedFlags = FLUSH_FLAG | VERSION_2_FLAG | (captureMicros == 0 ? 0 : KEY_FRAME_FLAG | DISCONTINUITY_FLAG);
+        int allowedFlags =
+                FLUSH_FLAG | VERSION_2_FLAG | (captureMicros == 0 ? 0 : CaptureTime.FLAG_MASK << TIME_FLAGS_SHIFT);
         return payloadLength <= MAX_PAYLOAD_BYTES
                 && (payloadLength > 0 || isFlushPoint(buffer, index))
                 && !hasFlag(buffer, index, ~allowedFlags)
@@ -226,10 +223,7 @@ public final class Packets {
             return flags;
         }
         CaptureTime time = header.captureTime();
-        return flags
-                | VERSION_2_FLAG
-                | (time != null && time.isKeyFrame() ? KEY_FRAME_FLAG : 0)
-                | (time != null && time.isDiscontinuity() ? DISCONTINUITY_FLAG : 0);
+        return flags | VERSION_2_FLAG | (time == null ? 0 : time.encodeFlags() << TIME_FLAGS_SHIFT);
     }
 
     private static boolean hasFlag(ByteBuf buffer, int index, int mask) {

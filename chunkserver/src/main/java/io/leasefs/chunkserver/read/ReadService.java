@@ -5,9 +5,11 @@ import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.replica.ReplicaManager;
 import io.leasefs.chunkserver.replica.ReplicaTable;
 import io.leasefs.chunkserver.store.DamagedReplicaException;
+import io.leasefs.chunkserver.store.ReplicaMarks;
 import io.leasefs.chunkserver.store.SealedReplica;
 import io.leasefs.chunkserver.store.StoredReplica;
 import io.leasefs.chunkserver.store.UnsealedReplica;
+import io.leasefs.chunkserver.volume.Volume;
 import io.leasefs.chunkserver.volume.VolumeSet;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.ChunkVersion;
@@ -74,6 +76,7 @@ public final class ReadService {
     @Nullable
     ByteBuf findCachedPackets(ReadRequest request) {
         return request.getAcceptsUnverified()
+                        && request.getMarksEndOffset() == 0
                         && hasValidLength(request)
                         && findReplica(request) instanceof SealedReplica sealed
                         && !sealed.isCorrupt()
@@ -104,6 +107,36 @@ public final class ReadService {
             throw createUnavailable(request);
         }
         return result;
+    }
+
+    /** Reads the capture marks that {@code request} asks for, with the end of the range that they cover. */
+    CompletableFuture<ReplicaMarks> startMarkRead(EventLoop loop, ReadRequest request) throws LeaseFsException {
+        StoredReplica replica = findReplica(request);
+        if (replica == null) {
+            throw createUnavailable(request);
+        }
+        Volume volume = volumes.getVolume(replica);
+        // The index of a corrupt replica may have been rebuilt without some packets.
+        if (request.getMayRefuse()
+                && (volume.getMonitor().isSlow() || (replica instanceof SealedReplica sealed && sealed.isCorrupt()))) {
+            throw LeaseFsException.create(ErrorCode.READ_REFUSED, "the replica is corrupt, or its disk is slow");
+        }
+        DiskTasks.Task<ReplicaMarks> task = () -> {
+            ReplicaMarks stored = replica.readCaptureMarks();
+            long endOffset =
+                    Math.min(request.getMarksEndOffset(), stored.extent().getEndOffset());
+            if (request.getOffset() < stored.extent().getStartOffset() || request.getOffset() >= endOffset) {
+                throw createUnavailable(request);
+            }
+            return new ReplicaMarks(
+                    stored.extent().toBuilder().setEndOffset(endOffset).build(),
+                    stored.marks().copyRange(request.getOffset(), endOffset));
+        };
+        CompletableFuture<ReplicaMarks> result =
+                DiskTasks.submitTask(volume.getScheduler().getReadExecutor(replica), loop, task);
+        volume.failOnOutage(loop, result);
+        return result.exceptionallyCompose(error ->
+                CompletableFuture.failedFuture(handleError(replica, request, DiskTasks.unwrapIoException(error))));
     }
 
     private CompletableFuture<ByteBuf> readReplica(EventLoop loop, StoredReplica replica, ReadRequest request) {

@@ -1,7 +1,9 @@
 package io.leasefs.chunkserver.read;
 
 import io.leasefs.chunkserver.disk.DiskTasks;
+import io.leasefs.chunkserver.store.ReplicaMarks;
 import io.leasefs.chunkserver.store.StoreFailures;
+import io.leasefs.protocol.Crc32c;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
@@ -15,7 +17,9 @@ import io.leasefs.protocol.wire.ReadRequest;
 import io.leasefs.protocol.wire.ReadResponse;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.CompositeByteBuf;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -133,7 +137,9 @@ final class ReadSession implements ConnectionListener<ReadRequest> {
         try {
             DiskTasks.handleResult(
                     loop,
-                    service.startRead(loop, request),
+                    request.getMarksEndOffset() == 0
+                            ? service.startRead(loop, request)
+                            : service.startMarkRead(loop, request).thenApply(marks -> encodeMarks(marks, response)),
                     packets -> {
                         service.sentBytes.add(packets.readableBytes());
                         connection.send(response.build(), new ChargedBuffer(packets, chargedBytes));
@@ -149,6 +155,12 @@ final class ReadSession implements ConnectionListener<ReadRequest> {
             releaseCharge(chargedBytes);
             sendFailure(response, e);
         }
+    }
+
+    private static ByteBuf encodeMarks(ReplicaMarks marks, ReadResponse.Builder response) {
+        ByteBuffer bytes = marks.marks().encodeMarks();
+        response.setMarksEndOffset(marks.extent().getEndOffset()).setMarksChecksum(Crc32c.computeChecksum(bytes));
+        return Unpooled.wrappedBuffer(bytes);
     }
 
     /** Only the kernel may read a mapping, so a connection that encrypts gets a copy of the cached packets. */

@@ -43,6 +43,9 @@ public sealed interface StoredReplica permits UnsealedReplica, SealedReplica {
      */
     ByteBuf readPackets(long offset, int length) throws IOException;
 
+    /** Returns the capture times of the durable packets, from the index. Blocks unless that is cached. */
+    ReplicaMarks readCaptureMarks() throws IOException;
+
     /** Deletes the replica durably and frees its space. */
     CompletableFuture<Void> deleteReplica();
 }

@@ -6,11 +6,13 @@ import io.leasefs.client.runtime.ClientLoop;
 import io.leasefs.client.runtime.Deadline;
 import io.leasefs.client.runtime.Failures;
 import io.leasefs.client.runtime.ReadClass;
+import io.leasefs.protocol.CaptureMark;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.error.NotFoundException;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.ListChunks;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -161,6 +163,31 @@ public final class AsyncReader {
     public CompletableFuture<Extent> locateOffset(long offset) {
         checkArgument(offset >= 0 && offset < getLength(), "offset %s is outside the visible length", offset);
         return submit(result -> locateExtent(offset, result));
+    }
+
+    /** Returns the capture marks of a range below the known length. It costs one read of an index per chunk, one after another. */
+    public CompletableFuture<List<CaptureMark>> readCaptureMarks(long startOffset, long endOffset) {
+        checkArgument(startOffset >= 0 && endOffset <= getLength(), "the range is outside the visible length");
+        if (startOffset >= endOffset) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        return this.<Block>submit(result -> {
+                    renewer.recordRead(startOffset);
+                    new BlockFetch(group, this, startOffset, endOffset, ReadClass.DEMAND, result).startMarkFetch();
+                })
+                .thenCompose(block -> {
+                    try {
+                        List<CaptureMark> marks = block.listMarks();
+                        return readCaptureMarks(block.getEndOffset(), endOffset).thenApply(laterMarks -> {
+                            marks.addAll(laterMarks);
+                            return marks;
+                        });
+                    } catch (IOException error) {
+                        return CompletableFuture.failedFuture(error);
+                    } finally {
+                        block.release();
+                    }
+                });
     }
 
     /** Returns a cursor at {@code offset}, which the caller must close. */

@@ -1,8 +1,11 @@
 package io.leasefs.client.read;
 
+import io.leasefs.protocol.CaptureMark;
+import io.leasefs.protocol.CaptureMarks;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.read.VerifiedPackets;
 import io.netty.buffer.ByteBuf;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,6 +55,15 @@ final class Block {
             target.limit(targetLimit);
             offset += copyBytes;
         }
+    }
+
+    /** Decodes a block that was fetched as capture marks. */
+    List<CaptureMark> listMarks() throws IOException {
+        var marks = new ArrayList<CaptureMark>();
+        for (Piece piece : pieces) {
+            marks.addAll(CaptureMarks.decodeFrom(piece.packets.nioBuffer()).listMarks());
+        }
+        return marks;
     }
 
     void release() {

@@ -4,6 +4,7 @@ import io.leasefs.client.runtime.Backoff;
 import io.leasefs.client.runtime.ClientLoop;
 import io.leasefs.client.runtime.Deadline;
 import io.leasefs.client.runtime.ReadClass;
+import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.read.ReadListener;
@@ -44,6 +45,7 @@ final class BlockFetch implements ClientLoop.Operation {
     private final long startOffset;
     private final long endOffset;
     private final ReadClass readClass;
+    private boolean isMarkFetch;
     private final CompletableFuture<Block> result;
     private final Block block;
     private final Backoff backoff;
@@ -78,6 +80,12 @@ final class BlockFetch implements ClientLoop.Operation {
         this.result = result;
         this.block = new Block(startOffset);
         this.backoff = new Backoff(loop, Duration.ofMillis(5), Duration.ofMillis(500));
+    }
+
+    /** Fetches the capture marks of the range in place of its bytes. */
+    void startMarkFetch() {
+        isMarkFetch = true;
+        start();
     }
 
     void start() {
@@ -267,7 +275,8 @@ final class BlockFetch implements ClientLoop.Operation {
                     .setOffset(offset)
                     .setAcceptsUnverified(true)
                     .setMayRefuse(source.mayRefuse())
-                    .setLength((int) (limitOffset - offset));
+                    .setMarksEndOffset(isMarkFetch ? limitOffset : 0)
+                    .setLength(isMarkFetch ? Packets.MAX_PAYLOAD_BYTES : (int) (limitOffset - offset));
             queuedSources.add(source);
             pendingRequestCount++;
             group.getBalancer()

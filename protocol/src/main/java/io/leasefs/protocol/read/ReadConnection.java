@@ -88,7 +88,9 @@ final class ReadConnection implements ConnectionListener<ReadResponse> {
 
         VerifiedPackets packets;
         try {
-            packets = VerifiedPackets.verifyPackets(payload, read.request.getFileId(), read.request.getOffset());
+            packets = read.request.getMarksEndOffset() != 0
+                    ? VerifiedPackets.verifyMarks(payload, response, read.request.getOffset())
+                    : VerifiedPackets.verifyPackets(payload, read.request.getFileId(), read.request.getOffset());
         } catch (LeaseFsException error) {
             if (response.getIsUnverified() && read.request.getAcceptsUnverified()) {
                 sendRead(read.request.toBuilder().setAcceptsUnverified(false), read.listener);

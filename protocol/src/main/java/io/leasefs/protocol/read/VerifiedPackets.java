@@ -1,12 +1,14 @@
 package io.leasefs.protocol.read;
 
+import io.leasefs.protocol.Crc32c;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.ReadResponse;
 import io.netty.buffer.ByteBuf;
 
 /**
- * Consecutive whole packets whose checksums match.
+ * Consecutive whole packets whose checksums match. For a request of capture marks, the buffer holds the marks of the range instead.
  *
  * @param buffer holds the packets between its reader index and its writer index
  * @param startOffset file offset of the first packet
@@ -46,5 +48,15 @@ public record VerifiedPackets(ByteBuf buffer, long startOffset, long endOffset) 
                     offset);
         }
         return new VerifiedPackets(buffer, startOffset, endOffset);
+    }
+
+    /** Checks the response to a request for the capture marks from {@code offset} on. */
+    static VerifiedPackets verifyMarks(ByteBuf buffer, ReadResponse response, long offset) throws LeaseFsException {
+        if (response.getMarksEndOffset() <= offset
+                || response.getMarksChecksum() != Crc32c.computeChecksum(buffer.nioBuffers())) {
+            throw LeaseFsException.create(
+                    ErrorCode.CHECKSUM_MISMATCH, "the capture marks at offset %d fail their CRC32C", offset);
+        }
+        return new VerifiedPackets(buffer, offset, response.getMarksEndOffset());
     }
 }

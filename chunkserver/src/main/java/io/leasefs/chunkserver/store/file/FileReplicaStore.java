@@ -11,6 +11,7 @@ import io.leasefs.chunkserver.store.StoredReplica;
 import io.leasefs.chunkserver.store.UnsealedReplica;
 import io.leasefs.chunkserver.store.file.ReplicaFileName.Kind;
 import io.leasefs.chunkserver.store.packet.FailedBlocks;
+import io.leasefs.chunkserver.store.packet.IndexFooter;
 import io.leasefs.chunkserver.store.packet.PacketIndex;
 import io.leasefs.chunkserver.store.packet.PacketReader;
 import io.leasefs.protocol.disk.AttachedDisk;
@@ -53,7 +54,7 @@ public final class FileReplicaStore implements ReplicaStore {
     final Cache<Long, PacketIndex> indexCache = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
             .maximumWeight(INDEX_CACHE_BYTES)
-            .weigher((Long _, PacketIndex index) -> 256 + 2 * Long.BYTES * index.entryCount())
+            .weigher((Long _, PacketIndex index) -> 256 + IndexFooter.getFooterBytes(index))
             .build();
 
     private final FailedBlocks failedBlocks = new FailedBlocks();

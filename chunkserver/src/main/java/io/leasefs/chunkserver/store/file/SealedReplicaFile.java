@@ -2,6 +2,7 @@ package io.leasefs.chunkserver.store.file;
 
 import io.leasefs.chunkserver.store.DamagedReplicaException;
 import io.leasefs.chunkserver.store.ReplicaHeader;
+import io.leasefs.chunkserver.store.ReplicaMarks;
 import io.leasefs.chunkserver.store.ReplicaStore;
 import io.leasefs.chunkserver.store.SealedBounds;
 import io.leasefs.chunkserver.store.SealedReplica;
@@ -112,6 +113,17 @@ final class SealedReplicaFile implements SealedReplica {
     }
 
     @Override
+    public ReplicaMarks readCaptureMarks() throws IOException {
+        PacketIndex index = store.indexCache.getIfPresent(serialNumber);
+        if (index != null) {
+            return index.getReplicaMarks();
+        }
+        try (PacketReader reader = openReader()) {
+            return loadIndex(reader).packets().getReplicaMarks();
+        }
+    }
+
+    @Override
     public @Nullable ByteBuf findCachedPackets(long offset, int length) {
         PacketIndex index = store.indexCache.getIfPresent(serialNumber);
         PacketIndex.StoredRange range = index == null ? null : index.findRange(offset, length);
@@ -149,8 +161,7 @@ final class SealedReplicaFile implements SealedReplica {
             PacketScan scan = reader.scanDurableBytes(fileBytes);
             index = scan.index();
             // A scan that misses packets finds no more entries than the footer has, so it cannot overstate its length.
-            bounds = scan.getSealedBounds(
-                    fileBytes, extent == null ? IndexFooter.getFooterBytes(index.entryCount()) : 0);
+            bounds = scan.getSealedBounds(fileBytes, extent == null ? IndexFooter.getFooterBytes(index) : 0);
         }
         store.indexCache.put(serialNumber, index);
         return new LoadedIndex(index, bounds);

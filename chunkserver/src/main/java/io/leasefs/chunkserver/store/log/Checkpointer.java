@@ -230,7 +230,8 @@ final class Checkpointer {
     private static Checkpoint encodeFrame(Checkpoint.Builder frame, List<ReplicaState> states) {
         for (ReplicaState state : states) {
             frame.addAllRecords(state.entry().encodeRecords());
-            if (state.index() != null) {
+            // An index record has no capture marks, so the load scans a replica that has any.
+            if (state.index() != null && state.index().marks().getCount() == 0) {
                 frame.addRecords(state.entry().createRecord().setIndex(IndexRecords.encodeIndex(state.index())));
             }
         }

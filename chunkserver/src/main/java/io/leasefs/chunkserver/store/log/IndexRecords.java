@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.leasefs.chunkserver.store.packet.PacketIndex;
 import io.leasefs.chunkserver.wire.IndexRecord;
+import io.leasefs.protocol.CaptureMarks;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.wire.Progress;
 import java.util.List;
@@ -43,7 +44,7 @@ final class IndexRecords {
                 .setEndOffset(record.getEndOffset())
                 .setFlushPoint(record.getFlushPoint())
                 .build();
-        return new PacketIndex(extent, record.getPacketBytes(), entryCount, offsets, positions);
+        return new PacketIndex(extent, record.getPacketBytes(), entryCount, offsets, positions, CaptureMarks.EMPTY);
     }
 
     private static long[] sumDeltas(List<Long> deltas) {

@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver.store.log;
 
+import io.leasefs.chunkserver.store.ReplicaMarks;
 import io.leasefs.chunkserver.store.ReplicaStore;
 import io.leasefs.chunkserver.store.SealedBounds;
 import io.leasefs.chunkserver.store.SealedReplica;
@@ -134,6 +135,13 @@ final class SealedLogReplica implements SealedReplica {
         LogReader reader = store.getLog().reader();
         return reader.readReplica(
                 serialNumber, entry -> reader.readSealedPackets((Sealed) entry, getChunkId(), offset, length));
+    }
+
+    @Override
+    public ReplicaMarks readCaptureMarks() throws IOException {
+        LogReader reader = store.getLog().reader();
+        return reader.readReplica(
+                serialNumber, entry -> reader.getIndex((Sealed) entry).packets().getReplicaMarks());
     }
 
     @Override

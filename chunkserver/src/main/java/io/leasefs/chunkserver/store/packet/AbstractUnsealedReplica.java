@@ -9,6 +9,7 @@ import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.disk.TaskAbortedException;
 import io.leasefs.chunkserver.store.AppendListener;
 import io.leasefs.chunkserver.store.ReplicaHeader;
+import io.leasefs.chunkserver.store.ReplicaMarks;
 import io.leasefs.chunkserver.store.ReplicaStore;
 import io.leasefs.chunkserver.store.SealedReplica;
 import io.leasefs.chunkserver.store.StoredReplica;
@@ -199,6 +200,11 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
     @Override
     public final Progress readExtent() {
         return durable;
+    }
+
+    @Override
+    public final ReplicaMarks readCaptureMarks() {
+        return index.getReplicaMarks();
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.leasefs.chunkserver.store.packet;
 
+import io.leasefs.chunkserver.store.ReplicaMarks;
+import io.leasefs.protocol.CaptureMarks;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.Progress;
 import java.util.Arrays;
@@ -14,12 +16,15 @@ import org.jspecify.annotations.Nullable;
  * @param packetBytes the position after the last packet
  * @param offsets the start offsets of the indexed packets; elements from {@code entryCount} on are ignored
  * @param positions the positions of the indexed packets
+ * @param marks the capture times of all packets that have one
  */
 @SuppressWarnings("ArrayRecordComponent") // Successive indexes of a growing replica share their arrays.
-public record PacketIndex(Progress extent, long packetBytes, int entryCount, long[] offsets, long[] positions) {
+public record PacketIndex(
+        Progress extent, long packetBytes, int entryCount, long[] offsets, long[] positions, CaptureMarks marks) {
     static final int ENTRY_SPACING_BYTES = 32 << 10;
 
-    static final PacketIndex EMPTY = new PacketIndex(Progress.getDefaultInstance(), 0, 0, new long[0], new long[0]);
+    static final PacketIndex EMPTY =
+            new PacketIndex(Progress.getDefaultInstance(), 0, 0, new long[0], new long[0], CaptureMarks.EMPTY);
 
     /** A range of the stored packets, which begins with the packet at {@code startOffset}. */
     public record StoredRange(long startOffset, long position, int lengthBytes) {}
@@ -37,6 +42,10 @@ public record PacketIndex(Progress extent, long packetBytes, int entryCount, lon
         long endPosition = findEndPosition(Math.min(offset + length, extent.getEndOffset()));
         return new StoredRange(offsets[entryIndex], position, (int)
                 Math.min(endPosition - position, Math.max(Protocols.MAX_MESSAGE_PAYLOAD_BYTES, 2L * length)));
+    }
+
+    public ReplicaMarks getReplicaMarks() {
+        return new ReplicaMarks(extent, marks);
     }
 
     /** Returns a packet boundary at or after the end of every packet that has bytes below {@code endOffset}. */
@@ -63,7 +72,8 @@ public record PacketIndex(Progress extent, long packetBytes, int entryCount, lon
                 packetBytes,
                 entryCount,
                 Arrays.copyOf(offsets, entryCount),
-                Arrays.copyOf(positions, entryCount));
+                Arrays.copyOf(positions, entryCount),
+                marks.copyRange(startOffset, endOffset));
     }
 
     /** Empty packets can give several entries one offset, so {@link Arrays#binarySearch} does not apply. */

@@ -1,6 +1,8 @@
 package io.leasefs.chunkserver.store.packet;
 
 import io.leasefs.chunkserver.store.PacketSequence;
+import io.leasefs.protocol.CaptureMarks;
+import io.leasefs.protocol.CaptureTime;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.wire.Progress;
 import io.netty.buffer.ByteBuf;
@@ -11,6 +13,8 @@ final class PacketIndexBuilder {
 
     private final LongArrayList offsets = new LongArrayList();
     private final LongArrayList positions = new LongArrayList();
+    private final CaptureMarks.Builder marks = new CaptureMarks.Builder();
+    private long markEndOffset;
     private PacketSequence sequence = new PacketSequence();
     private long packetBytes;
     private long acknowledgedFlushPoint;
@@ -26,6 +30,10 @@ final class PacketIndexBuilder {
                         && Packets.getPayloadLength(buffer, index) > 0)) {
             offsets.add(Packets.getStartOffset(buffer, index));
             positions.add(packetBytes);
+        }
+        CaptureTime time = Packets.findCaptureTime(buffer, index);
+        if (time != null) {
+            addMark(Packets.getStartOffset(buffer, index), time);
         }
         packetBytes += Packets.getPacketLength(buffer, index);
         return true;
@@ -44,6 +52,7 @@ final class PacketIndexBuilder {
     void restoreIndex(PacketIndex index) {
         offsets.addElements(0, index.offsets(), 0, index.entryCount());
         positions.addElements(0, index.positions(), 0, index.entryCount());
+        index.marks().listMarks().forEach(mark -> addMark(mark.offset(), mark.time()));
         sequence = PacketSequence.fromProgress(index.extent());
         packetBytes = index.packetBytes();
     }
@@ -78,6 +87,15 @@ final class PacketIndexBuilder {
         if (!offsets.isEmpty() && offsets.getLong(0) != extent.getStartOffset()) {
             extent = extent.toBuilder().setStartOffset(offsets.getLong(0)).build();
         }
-        return new PacketIndex(extent, packetBytes, offsets.size(), offsets.elements(), positions.elements());
+        return new PacketIndex(
+                extent, packetBytes, offsets.size(), offsets.elements(), positions.elements(), marks.buildMarks());
+    }
+
+    /** Empty packets can repeat an offset, and only the first time counts. */
+    private void addMark(long offset, CaptureTime time) {
+        if (offset >= markEndOffset) {
+            marks.addMark(offset, time);
+            markEndOffset = offset + 1;
+        }
     }
 }
