@@ -153,7 +153,8 @@ public final class AsyncClient {
                     readSuspects,
                     readBalancer,
                     config.operationTimeout(),
-                    config.readAheadBytes()));
+                    config.readAheadBytes(),
+                    config.failureDomain()));
         }
     }
 

@@ -2,6 +2,7 @@ package io.leasefs.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.leasefs.protocol.FailureDomain;
 import io.leasefs.protocol.config.Addresses;
 import io.leasefs.protocol.config.ConfigException;
 import io.leasefs.protocol.config.PropertiesFile;
@@ -23,6 +24,7 @@ import java.util.List;
  * @param streamBufferBytes the unacknowledged bytes of one writer above which its writes wait
  * @param clientBufferBytes the same for all writers together, and separately the limit of all read-ahead
  * @param readAheadBytes the most that one sequential reader fetches ahead
+ * @param failureDomain where the client runs, so that reads prefer near replicas
  */
 public record ClientConfig(
         String clusterId,
@@ -34,7 +36,8 @@ public record ClientConfig(
         long readAheadBytes,
         int ioThreadCount,
         Token token,
-        TransportSecurity transportSecurity) {
+        TransportSecurity transportSecurity,
+        FailureDomain failureDomain) {
 
     private static final String CLUSTER_ID = "cluster.id";
     private static final String METADATA_ADDRESSES = "metadata.addresses";
@@ -44,6 +47,7 @@ public record ClientConfig(
     private static final String CLIENT_BUFFER_SIZE = "client.buffer.size";
     private static final String READ_AHEAD_SIZE = "read.ahead.size";
     private static final String IO_THREADS = "io.threads";
+    private static final String FAILURE_DOMAIN = "failure.domain";
 
     private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(60);
     private static final long DEFAULT_STREAM_BUFFER_BYTES = 32 << 20;
@@ -84,7 +88,10 @@ public record ClientConfig(
             new Setting(
                     IO_THREADS,
                     "the core count, at most 8",
-                    "event loops for streams, each with its own connections. Metadata calls have one more"));
+                    "event loops for streams, each with its own connections. Metadata calls have one more"),
+            Setting.createOptional(
+                    FAILURE_DOMAIN,
+                    "this machine's zone or rack. Reads prefer the replicas whose `failure.domain` shares the most levels with it"));
 
     /** The keys of a configuration file. */
     public static final List<String> KNOWN_KEYS =
@@ -122,7 +129,8 @@ public record ClientConfig(
                 DEFAULT_READ_AHEAD_BYTES,
                 Math.min(8, runtime.availableProcessors()),
                 Token.NONE,
-                TransportSecurity.LOOPBACK_CLIENT);
+                TransportSecurity.LOOPBACK_CLIENT,
+                FailureDomain.ROOT);
     }
 
     /** Reads a properties file. */
@@ -144,7 +152,8 @@ public record ClientConfig(
                     file.getSize(READ_AHEAD_SIZE, defaults.readAheadBytes),
                     file.getInteger(IO_THREADS, defaults.ioThreadCount),
                     ClientCredentials.readToken(file),
-                    ClientCredentials.readTransportSecurity(file));
+                    ClientCredentials.readTransportSecurity(file),
+                    file.getValue(FAILURE_DOMAIN, FailureDomain::parse, defaults.failureDomain));
         } catch (IllegalArgumentException error) {
             throw file.createError(error);
         }
@@ -176,7 +185,8 @@ public record ClientConfig(
                 readAheadBytes,
                 ioThreadCount,
                 token,
-                transportSecurity);
+                transportSecurity,
+                failureDomain);
     }
 
     public ClientConfig withFlushTimeout(Duration timeout) {
@@ -190,7 +200,8 @@ public record ClientConfig(
                 readAheadBytes,
                 ioThreadCount,
                 token,
-                transportSecurity);
+                transportSecurity,
+                failureDomain);
     }
 
     public ClientConfig withStreamBufferBytes(long byteCount) {
@@ -204,7 +215,8 @@ public record ClientConfig(
                 readAheadBytes,
                 ioThreadCount,
                 token,
-                transportSecurity);
+                transportSecurity,
+                failureDomain);
     }
 
     public ClientConfig withClientBufferBytes(long byteCount) {
@@ -218,7 +230,8 @@ public record ClientConfig(
                 readAheadBytes,
                 ioThreadCount,
                 token,
-                transportSecurity);
+                transportSecurity,
+                failureDomain);
     }
 
     public ClientConfig withReadAheadBytes(long byteCount) {
@@ -232,7 +245,8 @@ public record ClientConfig(
                 byteCount,
                 ioThreadCount,
                 token,
-                transportSecurity);
+                transportSecurity,
+                failureDomain);
     }
 
     public ClientConfig withToken(Token newToken) {
@@ -246,7 +260,8 @@ public record ClientConfig(
                 readAheadBytes,
                 ioThreadCount,
                 newToken,
-                transportSecurity);
+                transportSecurity,
+                failureDomain);
     }
 
     public ClientConfig withTransportSecurity(TransportSecurity security) {
@@ -260,7 +275,23 @@ public record ClientConfig(
                 readAheadBytes,
                 ioThreadCount,
                 token,
-                security);
+                security,
+                failureDomain);
+    }
+
+    public ClientConfig withFailureDomain(FailureDomain domain) {
+        return new ClientConfig(
+                clusterId,
+                metadataAddresses,
+                operationTimeout,
+                flushTimeout,
+                streamBufferBytes,
+                clientBufferBytes,
+                readAheadBytes,
+                ioThreadCount,
+                token,
+                transportSecurity,
+                domain);
     }
 
     /** Returns the sockets for an {@link AsyncClient}, which the caller must close. */

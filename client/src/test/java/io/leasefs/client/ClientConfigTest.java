@@ -3,6 +3,7 @@ package io.leasefs.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.leasefs.protocol.FailureDomain;
 import io.leasefs.protocol.config.ConfigException;
 import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.transport.TransportSecurity;
@@ -34,6 +35,7 @@ class ClientConfigTest {
                 client.buffer.size=2MiB
                 read.ahead.size=0
                 io.threads=3
+                failure.domain=east/rack-1
                 """);
 
         assertThat(config)
@@ -47,7 +49,8 @@ class ClientConfigTest {
                         0,
                         3,
                         Token.NONE,
-                        TransportSecurity.LOOPBACK_CLIENT));
+                        TransportSecurity.LOOPBACK_CLIENT,
+                        FailureDomain.parse("east/rack-1")));
     }
 
     @Test

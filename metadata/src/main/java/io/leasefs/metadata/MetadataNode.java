@@ -84,9 +84,10 @@ public final class MetadataNode implements AutoCloseable {
         return requireNonNull(overviewCollector);
     }
 
-    /** Adds this server's certificate and the URL of its status page to its status. */
-    public void describeEndpoints(NodeCredentials credentials, String address, Optional<String> monitoringAddress) {
-        MetadataServerStatus.Builder fields = MetadataServerStatus.newBuilder();
+    /** Adds this server's certificate, the URL of its status page and its failure domain to its status. */
+    public void describeEndpoints(
+            NodeCredentials credentials, String address, Optional<String> monitoringAddress, String failureDomain) {
+        MetadataServerStatus.Builder fields = MetadataServerStatus.newBuilder().setFailureDomain(failureDomain);
         credentials
                 .findCertificateExpiryTime()
                 .ifPresent(time -> fields.setCertificateExpiryMillis(time.toEpochMilli()));

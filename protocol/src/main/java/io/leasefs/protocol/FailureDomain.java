@@ -18,6 +18,12 @@ public record FailureDomain(ImmutableList<String> levels) {
         return new FailureDomain(ImmutableList.copyOf(LEVEL_SPLITTER.split(path)));
     }
 
+    /** Returns whether {@code outerPath} has at least one level, and contains {@code innerPath}. */
+    public static boolean containsPath(String outerPath, String innerPath) {
+        FailureDomain outer = parse(outerPath);
+        return outer.getDepth() > 0 && outer.contains(parse(innerPath));
+    }
+
     /** Returns the innermost domain that contains all {@code domains}, or {@link #ROOT} if there are none. */
     public static FailureDomain findCommonAncestor(List<FailureDomain> domains) {
         FailureDomain ancestor = domains.isEmpty() ? ROOT : domains.get(0);

@@ -158,6 +158,7 @@ final class FaultInjector {
                 yield node::resumeProcess;
             }
             case PARTITION, ONE_WAY_PARTITION -> partitionNode(node, kind == FaultKind.PARTITION)::removePartition;
+            case ZONE_PARTITION -> cluster.isolateDomain(((SimulatedChunkServer) node).getZone())::removePartition;
             case CONNECTION_RESET -> {
                 drawPeers(node).forEach(peer -> network.resetConnections(node.getHost(), peer));
                 yield () -> {};
@@ -336,9 +337,7 @@ final class FaultInjector {
             case 1 -> cluster.getChunkServers();
             case 2 -> cluster.getServers();
             default ->
-                cluster.getChunkServers().stream()
-                        .filter(other -> other.getFailureDomain().equals(server.getFailureDomain()))
-                        .toList();
+                cluster.listServersInDomain(scheduler.drawChance(0.5) ? server.getZone() : server.getFailureDomain());
         };
     }
 

@@ -12,6 +12,8 @@ enum FaultKind {
     CORRELATED_POWER_LOSS(SimulatedChunkServer.class),
     PAUSE(SimulatedNode.class),
     PARTITION(SimulatedNode.class),
+    /** Cuts a zone off, with its metadata servers. In a cluster without zones it cuts off a rack. */
+    ZONE_PARTITION(SimulatedChunkServer.class),
     ONE_WAY_PARTITION(SimulatedNode.class),
     CONNECTION_RESET(SimulatedNode.class),
     WALL_CLOCK_JUMP(SimulatedNode.class),

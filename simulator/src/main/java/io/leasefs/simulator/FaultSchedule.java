@@ -53,7 +53,7 @@ final class FaultSchedule {
     /** Returns whether a fault of this run can keep a live client's renewals from a serving leader. */
     boolean canSilenceClients() {
         return kinds.stream().anyMatch(kind -> switch (kind) {
-            case PARTITION, ONE_WAY_PARTITION, MESSAGE_STALLS, LOG_ISOLATION -> true;
+            case PARTITION, ZONE_PARTITION, ONE_WAY_PARTITION, MESSAGE_STALLS, LOG_ISOLATION -> true;
             case PAUSE, CONNECTION_RESET -> !excludesClients;
             default -> false;
         });

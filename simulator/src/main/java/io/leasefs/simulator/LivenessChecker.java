@@ -15,6 +15,7 @@ import io.leasefs.testkit.InvariantViolation;
 import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.SimulatedProcess;
 import io.leasefs.testkit.servers.SimulatedChunkServer;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -34,12 +35,14 @@ final class LivenessChecker {
     private final SimulatedCluster cluster;
     private final Workload workload;
     private final ReplicaInspector inspector;
+    private final ZoneChecker zoneChecker;
     private final SimulatedClient client;
 
     LivenessChecker(SimulatedCluster cluster, Workload workload) {
         this.cluster = cluster;
         this.workload = workload;
         inspector = new ReplicaInspector(cluster, workload.getFiles()::recordBytes);
+        zoneChecker = new ZoneChecker(cluster);
         client = cluster.createClient(config -> config.withOperationTimeout(SERVICE_TIMEOUT));
     }
 
@@ -74,6 +77,8 @@ final class LivenessChecker {
                         .filter(_ ->
                                 cluster.getCommittedState().getMaintenance().getRebalanceBytesPerSecond() != 0));
         waitUntilAbsent("replication", inspector::findDeviation);
+        waitUntilAbsent(
+                ZoneChecker.SPREAD_CHECK, () -> zoneChecker.findChunkInOneZone().or(inspector::findDeviation));
         cluster.checkMembersAgree();
         workload.getNamespaceChecker().checkLateEffects();
         checkBuffersReleased();
@@ -133,6 +138,16 @@ final class LivenessChecker {
                     workload.getFiles().getFile(cluster.getFile(path).id()).getSegmentAt(0);
             segment.flushPoints.add(FINAL_FILE_BYTES);
             writer.writeBytes(segment.generateBytes(0, FINAL_FILE_BYTES));
+            Optional<String> zone = zoneChecker.drawDispensableZone();
+            if (zone.isPresent()) {
+                workload.getFiles().recordAcknowledgement(segment, writer.flushBytes());
+                segment.flushPoints.add(2 * FINAL_FILE_BYTES);
+                zoneChecker.checkFlushWithoutZone(zone.get(), () -> {
+                    ByteBuffer bytes = ByteBuffer.wrap(segment.generateBytes(FINAL_FILE_BYTES, FINAL_FILE_BYTES));
+                    writer.getAsyncWriter().write(bytes);
+                    return writer.getAsyncWriter().flush();
+                });
+            }
             workload.getFiles().recordAcknowledgement(segment, writer.closeFile());
         } catch (LeaseFsException error) {
             throw new InvariantViolation(NAME, "a new recording failed: " + error.getMessage());

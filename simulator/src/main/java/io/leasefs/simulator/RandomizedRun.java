@@ -140,6 +140,7 @@ public final class RandomizedRun {
                 chunkServerCount,
                 scheduler.drawElement(List.of(1, 1, 2)),
                 random.nextInt(1, chunkServerCount + 1),
+                scheduler.drawElement(List.of(0, 0, 0, 2, 3, 3, 3, 4)),
                 new MetadataSettings(
                         scheduler.drawElement(List.of(64L << 10, 64L << 10, 100_000L, 1L << 20)),
                         Duration.ofMillis(random.nextInt(3_000, 8_000)),

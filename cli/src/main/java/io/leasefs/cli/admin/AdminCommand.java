@@ -52,8 +52,8 @@ public final class AdminCommand {
         }
     }
 
-    abstract static class ChunkServerDecisionCommand extends DecisionCommand {
-        @Parameters(paramLabel = "NAME", description = "The chunk server's name.")
+    abstract static class DomainDecisionCommand extends DecisionCommand {
+        @Parameters(paramLabel = "NAME", description = "A chunk server's name, or else a failure domain at any level.")
         String name;
     }
 
@@ -78,16 +78,17 @@ public final class AdminCommand {
 
     @Command(
             name = "decommission",
-            description = "Move all writers and replicas off a chunk server. `admin status` says when it is drained.")
-    static final class DecommissionCommand extends ChunkServerDecisionCommand {
+            description =
+                    "Move all writers and replicas off a chunk server or a failure domain. `admin status` says when each server is drained.")
+    static final class DecommissionCommand extends DomainDecisionCommand {
         @Override
         AdminRequest.Builder createRequest() {
             return AdminRequest.newBuilder().setDecommissionServerName(name);
         }
     }
 
-    @Command(name = "recommission", description = "Return a decommissioned chunk server to service.")
-    static final class RecommissionCommand extends ChunkServerDecisionCommand {
+    @Command(name = "recommission", description = "Return a decommissioned chunk server or failure domain to service.")
+    static final class RecommissionCommand extends DomainDecisionCommand {
         @Override
         AdminRequest.Builder createRequest() {
             return AdminRequest.newBuilder().setRecommissionServerName(name);
@@ -97,7 +98,10 @@ public final class AdminCommand {
     @Command(
             name = "remove-server",
             description = "Declare the disks of a disconnected chunk server destroyed. This cannot be undone.")
-    static final class RemoveServerCommand extends ChunkServerDecisionCommand {
+    static final class RemoveServerCommand extends DecisionCommand {
+        @Parameters(paramLabel = "NAME", description = "The chunk server's name.")
+        String name;
+
         @Override
         AdminRequest.Builder createRequest() {
             return AdminRequest.newBuilder().setRemoveServerName(name);

@@ -1,6 +1,7 @@
 package io.leasefs.cli.admin;
 
 import io.leasefs.cli.common.Deadline;
+import io.leasefs.protocol.FailureDomain;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.Maintenance;
 import io.leasefs.protocol.wire.MaintenanceStatus;
@@ -22,7 +23,9 @@ final class MaintenanceCommand {
             name = "start",
             description = "Move the writers off a failure domain, and wait until its chunk servers may be stopped.")
     static final class StartCommand extends ConnectedCommand {
-        @Parameters(paramLabel = "DOMAIN", description = "The failure.domain of the chunk servers.")
+        @Parameters(
+                paramLabel = "DOMAIN",
+                description = "The failure.domain of the chunk servers, or its outer levels.")
         String domain;
 
         @Option(
@@ -123,7 +126,7 @@ final class MaintenanceCommand {
 
         private static List<String> listOfflineDisks(StorageStatus storage, String domain) {
             return storage.getServersList().stream()
-                    .filter(server -> server.getFailureDomain().equals(domain))
+                    .filter(server -> FailureDomain.containsPath(domain, server.getFailureDomain()))
                     .flatMap(server ->
                             server.getFailedDisksList().stream().map(disk -> disk + " of " + server.getName()))
                     .toList();

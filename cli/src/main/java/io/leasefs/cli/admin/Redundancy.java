@@ -1,5 +1,6 @@
 package io.leasefs.cli.admin;
 
+import io.leasefs.protocol.FailureDomain;
 import io.leasefs.protocol.wire.ChunkServerStatus;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.MetadataResponse;
@@ -51,7 +52,7 @@ final class Redundancy {
         List<String> absentNames = new ArrayList<>();
         List<String> offlineDisks = new ArrayList<>();
         for (ChunkServerStatus server : storage.getServersList()) {
-            if (!server.getFailureDomain().equals(domain)) {
+            if (!FailureDomain.containsPath(domain, server.getFailureDomain())) {
                 continue;
             }
             if (server.getState() != ChunkServerStatus.State.LIVE) {
@@ -68,7 +69,7 @@ final class Redundancy {
             problems.add("disks %s are offline".formatted(offlineDisks));
         }
         problems.addAll(listDiskProblems(storage.getServersList().stream()
-                .filter(server -> server.getFailureDomain().equals(domain))
+                .filter(server -> FailureDomain.containsPath(domain, server.getFailureDomain()))
                 .toList()));
         return problems;
     }

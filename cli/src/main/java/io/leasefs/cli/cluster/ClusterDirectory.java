@@ -185,13 +185,17 @@ record ClusterDirectory(Path path, String clusterId, ClusterSettings settings) {
                 configDirectory
                         .relativize(getCredentials().getNodeDirectory(node.getRole().nodeRole))
                         .toString());
+        if (settings.zoneCount() > 0) {
+            int zoneNumber = (node.getNumber() - 1) % settings.zoneCount() + 1;
+            properties.put(FAILURE_DOMAIN, "zone-" + zoneNumber + "/" + node.getName());
+        }
         if (node.getRole() == Role.METADATA) {
             properties.put(DATA_DIRECTORY, dataDirectory.toString());
             properties.putAll(settings.toPolicyProperties());
         } else if (node.getRole() == Role.CHUNK) {
             properties.put(NAME, node.getName());
             properties.put(STORE, settings.storeType().toString());
-            properties.put(FAILURE_DOMAIN, node.getName());
+            properties.putIfAbsent(FAILURE_DOMAIN, node.getName());
             properties.put(
                     DATA_DIRECTORIES,
                     IntStream.rangeClosed(1, settings.diskCount())

@@ -17,6 +17,7 @@ import java.time.Duration;
  *
  * @param diskCount the data directories of each chunk server
  * @param basePort the first of one consecutive port per node, or 0 for any free range
+ * @param zoneCount the nodes of each role are assigned to this many zones in turn, or to none
  */
 public record ClusterSettings(
         int metadataServerCount,
@@ -26,12 +27,14 @@ public record ClusterSettings(
         MetadataSettings policy,
         StoreType storeType,
         int gatewayCount,
-        boolean hasTls) {
+        boolean hasTls,
+        int zoneCount) {
 
     static final String METADATA_SERVERS = "metadata.servers";
     static final String CHUNK_SERVERS = "chunk.servers";
     static final String GATEWAYS = "gateways";
     static final String TLS = "tls";
+    static final String ZONES = "zones";
     static final String DISKS = "disks";
     static final String BASE_PORT = "base.port";
 
@@ -41,7 +44,7 @@ public record ClusterSettings(
 
     /** Has no gateway. {@code cluster start} adds one. */
     public static final ClusterSettings DEFAULT = new ClusterSettings(
-                    3, 6, 1, 0, MetadataSettings.DEFAULT, StoreType.DEFAULT, 0, false)
+                    3, 6, 1, 0, MetadataSettings.DEFAULT, StoreType.DEFAULT, 0, false, 0)
             .withDeadServerTimeout(Duration.ofSeconds(30));
 
     public ClusterSettings {
@@ -52,6 +55,7 @@ public record ClusterSettings(
         checkRange("the number of chunk servers", chunkServerCount, Protocols.REPLICA_COUNT, MAX_CHUNK_SERVER_COUNT);
         checkRange("the number of disks", diskCount, 1, MAX_DISK_COUNT);
         checkRange("the number of gateways", gatewayCount, 0, MAX_GATEWAY_COUNT);
+        checkRange("the number of zones", zoneCount, 0, chunkServerCount);
         checkRange("the base port", basePort, 0, 65_536 - metadataServerCount - chunkServerCount - gatewayCount);
     }
 
@@ -61,22 +65,38 @@ public record ClusterSettings(
 
     public ClusterSettings withMetadataServerCount(int count) {
         return new ClusterSettings(
-                count, chunkServerCount, diskCount, basePort, policy, storeType, gatewayCount, hasTls);
+                count, chunkServerCount, diskCount, basePort, policy, storeType, gatewayCount, hasTls, zoneCount);
     }
 
     public ClusterSettings withChunkServerCount(int count) {
         return new ClusterSettings(
-                metadataServerCount, count, diskCount, basePort, policy, storeType, gatewayCount, hasTls);
+                metadataServerCount, count, diskCount, basePort, policy, storeType, gatewayCount, hasTls, zoneCount);
     }
 
     public ClusterSettings withDiskCount(int count) {
         return new ClusterSettings(
-                metadataServerCount, chunkServerCount, count, basePort, policy, storeType, gatewayCount, hasTls);
+                metadataServerCount,
+                chunkServerCount,
+                count,
+                basePort,
+                policy,
+                storeType,
+                gatewayCount,
+                hasTls,
+                zoneCount);
     }
 
     public ClusterSettings withBasePort(int port) {
         return new ClusterSettings(
-                metadataServerCount, chunkServerCount, diskCount, port, policy, storeType, gatewayCount, hasTls);
+                metadataServerCount,
+                chunkServerCount,
+                diskCount,
+                port,
+                policy,
+                storeType,
+                gatewayCount,
+                hasTls,
+                zoneCount);
     }
 
     public ClusterSettings withChunkSizeBytes(long sizeBytes) {
@@ -112,22 +132,67 @@ public record ClusterSettings(
 
     public ClusterSettings withPolicy(MetadataSettings newPolicy) {
         return new ClusterSettings(
-                metadataServerCount, chunkServerCount, diskCount, basePort, newPolicy, storeType, gatewayCount, hasTls);
+                metadataServerCount,
+                chunkServerCount,
+                diskCount,
+                basePort,
+                newPolicy,
+                storeType,
+                gatewayCount,
+                hasTls,
+                zoneCount);
     }
 
     public ClusterSettings withStoreType(StoreType type) {
         return new ClusterSettings(
-                metadataServerCount, chunkServerCount, diskCount, basePort, policy, type, gatewayCount, hasTls);
+                metadataServerCount,
+                chunkServerCount,
+                diskCount,
+                basePort,
+                policy,
+                type,
+                gatewayCount,
+                hasTls,
+                zoneCount);
     }
 
     public ClusterSettings withGatewayCount(int count) {
         return new ClusterSettings(
-                metadataServerCount, chunkServerCount, diskCount, basePort, policy, storeType, count, hasTls);
+                metadataServerCount,
+                chunkServerCount,
+                diskCount,
+                basePort,
+                policy,
+                storeType,
+                count,
+                hasTls,
+                zoneCount);
     }
 
     public ClusterSettings withTls(boolean isEnabled) {
         return new ClusterSettings(
-                metadataServerCount, chunkServerCount, diskCount, basePort, policy, storeType, gatewayCount, isEnabled);
+                metadataServerCount,
+                chunkServerCount,
+                diskCount,
+                basePort,
+                policy,
+                storeType,
+                gatewayCount,
+                isEnabled,
+                zoneCount);
+    }
+
+    public ClusterSettings withZoneCount(int count) {
+        return new ClusterSettings(
+                metadataServerCount,
+                chunkServerCount,
+                diskCount,
+                basePort,
+                policy,
+                storeType,
+                gatewayCount,
+                hasTls,
+                count);
     }
 
     static ClusterSettings readFrom(PropertiesFile file) throws ConfigException {
@@ -140,7 +205,8 @@ public record ClusterSettings(
                     NodeConfigFiles.readMetadataSettings(file),
                     file.getValue(NodeConfigFiles.STORE, StoreType::parseName),
                     file.getValue(GATEWAYS, Integer::parseInt),
-                    file.getValue(TLS, ClusterSettings::parseBoolean));
+                    file.getValue(TLS, ClusterSettings::parseBoolean),
+                    file.getInteger(ZONES, 0));
         } catch (IllegalArgumentException error) {
             throw file.createError(error);
         }
@@ -153,6 +219,7 @@ public record ClusterSettings(
                 .put(CHUNK_SERVERS, Integer.toString(chunkServerCount))
                 .put(GATEWAYS, Integer.toString(gatewayCount))
                 .put(TLS, Boolean.toString(hasTls))
+                .put(ZONES, Integer.toString(zoneCount))
                 .put(DISKS, Integer.toString(diskCount))
                 .put(BASE_PORT, Integer.toString(basePort))
                 .put(NodeConfigFiles.STORE, storeType.toString())

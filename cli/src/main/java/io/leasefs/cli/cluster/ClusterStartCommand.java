@@ -27,6 +27,12 @@ final class ClusterStartCommand extends ClusterCommand.DirectoryCommand {
     @Option(names = "--gateways", paramLabel = "N", description = "HTTP gateways (default: 1).")
     Optional<Integer> gatewayCount = Optional.empty();
 
+    @Option(
+            names = "--zones",
+            paramLabel = "N",
+            description = "Assign the nodes of each role to this many zones in turn (default: none).")
+    Optional<Integer> zoneCount = Optional.empty();
+
     @Option(names = "--disks", paramLabel = "N", description = "Data directories per chunk server (default: 1).")
     Optional<Integer> diskCount = Optional.empty();
 
@@ -119,7 +125,8 @@ final class ClusterStartCommand extends ClusterCommand.DirectoryCommand {
                     applyPolicyOptions(defaults.policy()),
                     storeName.map(StoreType::parseName).orElse(defaults.storeType()),
                     gatewayCount.orElse(defaults.gatewayCount()),
-                    hasTls || defaults.hasTls());
+                    hasTls || defaults.hasTls(),
+                    zoneCount.orElse(defaults.zoneCount()));
         } catch (IllegalArgumentException error) {
             throw createUsageError(String.valueOf(error.getMessage()));
         }

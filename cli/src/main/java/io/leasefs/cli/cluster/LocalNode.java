@@ -50,6 +50,7 @@ public final class LocalNode {
 
     private final Path clusterDirectory;
     private final Role role;
+    private final int number;
     private final String name;
     private final int port;
     private final PidFile pidFile;
@@ -57,6 +58,7 @@ public final class LocalNode {
     LocalNode(Path clusterDirectory, Role role, int number, int port) {
         this.clusterDirectory = clusterDirectory;
         this.role = role;
+        this.number = number;
         this.name = role + "-" + number;
         this.port = port;
         this.pidFile = new PidFile(getRunDirectory().resolve("pid"));
@@ -64,6 +66,11 @@ public final class LocalNode {
 
     public String getName() {
         return name;
+    }
+
+    /** Returns the node's number among those of its role, from 1. */
+    int getNumber() {
+        return number;
     }
 
     public Role getRole() {

@@ -25,12 +25,13 @@ public final class MetadataServerCommand extends StorageNodeCommand {
         MetadataNodeConfig config = NodeConfigFiles.readMetadataServerConfig(file);
         ListenerConfig listener = ListenerConfig.readFrom(file, NodeRole.METADATA_SERVER, config.address());
         Optional<String> monitoringAddress = MonitoringAddress.readFrom(file);
+        String failureDomain = NodeConfigFiles.readFailureDomain(file, "");
         if (shouldFormat) {
             MetadataNode.formatStorage(config);
         }
         MetadataNode node = MetadataNode.start(config, listener);
         installShutdownHook();
-        node.describeEndpoints(listener.credentials(), config.address(), monitoringAddress);
+        node.describeEndpoints(listener.credentials(), config.address(), monitoringAddress, failureDomain);
         ClassPreloader.startInitializing(MetadataNode.class);
         return startMonitoring(
                 node, monitoringAddress, listener.credentials(), new MetadataMonitor(node, listener.credentials()));

@@ -60,6 +60,8 @@ public final class NodeConfigFiles {
     public static final List<Setting> METADATA_SERVER_SETTINGS = List.of(
             Setting.createRequired(ADDRESS, "this server, spelled as in `metadata.addresses`"),
             Setting.createRequired(DATA_DIRECTORY, "holds the log and the images"),
+            Setting.createOptional(
+                    FAILURE_DOMAIN, "this server's zone or rack. The status warns if one zone holds a majority"),
             Setting.createSize(
                     CHUNK_SIZE,
                     MetadataSettings.DEFAULT.chunkSizeBytes(),
@@ -107,7 +109,10 @@ public final class NodeConfigFiles {
                     "unique in the cluster. If a server starts with only empty disks under a known name, the"
                             + " leader takes the earlier disks of that name for destroyed"),
             Setting.createRequired(ADDRESS, "where clients and peers reach the server"),
-            new Setting(FAILURE_DOMAIN, "the name", "shared by servers that can fail together"),
+            new Setting(
+                    FAILURE_DOMAIN,
+                    "the name",
+                    "shared by servers that can fail together: a rack, or a path such as `building-1/rack-7`, outermost first. See [placement](../design/placement.md)"),
             Setting.createRequired(DATA_DIRECTORIES, "one directory per disk"),
             Setting.createValue(
                     STORE,
@@ -191,7 +196,7 @@ public final class NodeConfigFiles {
                 file.getValue(CLUSTER_ID, NodeConfigFiles::validateIdentifier),
                 name,
                 file.getAddress(ADDRESS),
-                file.getValue(FAILURE_DOMAIN, NodeConfigFiles::validateIdentifier, name),
+                readFailureDomain(file, name),
                 file.getAddresses(METADATA_ADDRESSES),
                 dataDirectories,
                 file.getValue(STORE, StoreType::parseName, StoreType.DEFAULT));
@@ -235,6 +240,10 @@ public final class NodeConfigFiles {
     }
 
     /** Quotes or a trailing comment would otherwise become part of a stored identity. */
+    public static String readFailureDomain(PropertiesFile file, String defaultPath) throws ConfigException {
+        return file.getValue(FAILURE_DOMAIN, NodeConfigFiles::validateIdentifier, defaultPath);
+    }
+
     private static String validateIdentifier(String text) {
         checkArgument(
                 text.matches("[\\p{L}\\p{N}._:/-]{1,128}"),

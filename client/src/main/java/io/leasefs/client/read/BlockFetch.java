@@ -218,12 +218,14 @@ final class BlockFetch implements ClientLoop.Operation {
             this.limitOffset = Math.min(endOffset, extent.endOffset());
             List<ServerEndpoint> servers = new ArrayList<>(extent.servers());
             servers.removeIf(server -> server.getAddress().isEmpty());
-            // One reader stays with one replica per chunk, and different readers spread over the replicas.
+            // One reader stays with one replica per chunk, and different readers spread over equally near replicas.
             Collections.rotate(servers, reader.getReplicaRotation() + extent.chunkIndex());
             Map<Long, Long> scores = new HashMap<>();
             servers.forEach(server ->
                     scores.put(server.getStorageId(), group.getSuspects().getScore(List.of(server))));
-            servers.sort(Comparator.comparingLong(server -> scores.getOrDefault(server.getStorageId(), 0L)));
+            servers.sort(
+                    Comparator.<ServerEndpoint>comparingLong(server -> scores.getOrDefault(server.getStorageId(), 0L))
+                            .thenComparingInt(server -> -group.computeProximity(server)));
             servers.forEach(server ->
                     sources.add(new Source(server, extent.chunkIndex(), extent.version(), servers.size() > 1)));
             for (PartialReplica replica : extent.partialReplicas()) {

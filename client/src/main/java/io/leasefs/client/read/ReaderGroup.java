@@ -7,11 +7,13 @@ import io.leasefs.client.runtime.Failures;
 import io.leasefs.client.runtime.MemoryBudget;
 import io.leasefs.client.runtime.ReadClass;
 import io.leasefs.client.runtime.SuspectList;
+import io.leasefs.protocol.FailureDomain;
 import io.leasefs.protocol.error.NotFoundException;
 import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.InodeStatus;
 import io.leasefs.protocol.wire.ListChunks;
 import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.protocol.wire.ServerEndpoint;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -35,6 +37,7 @@ public final class ReaderGroup {
     private final ReadBalancer balancer;
     private final Duration operationTimeout;
     private final long readAheadBytes;
+    private final FailureDomain failureDomain;
     private final AdaptiveTimeout demandTimeout;
     private final AdaptiveTimeout readAheadTimeout;
     private final boolean acceptsReplacedFiles;
@@ -46,7 +49,8 @@ public final class ReaderGroup {
             SuspectList suspects,
             ReadBalancer balancer,
             Duration operationTimeout,
-            long readAheadBytes) {
+            long readAheadBytes,
+            FailureDomain failureDomain) {
         this.loop = loop;
         this.metadata = metadata;
         this.readAheadBudget = readAheadBudget;
@@ -54,6 +58,7 @@ public final class ReaderGroup {
         this.balancer = balancer;
         this.operationTimeout = operationTimeout;
         this.readAheadBytes = readAheadBytes;
+        this.failureDomain = failureDomain;
         this.demandTimeout = new AdaptiveTimeout(loop.getEventLoop(), MIN_HEDGE_TIMEOUT);
         this.readAheadTimeout = new AdaptiveTimeout(loop.getEventLoop(), MIN_HEDGE_TIMEOUT);
         this.acceptsReplacedFiles = false;
@@ -73,6 +78,7 @@ public final class ReaderGroup {
         this.balancer = parent.balancer;
         this.operationTimeout = parent.operationTimeout;
         this.readAheadBytes = parent.readAheadBytes;
+        this.failureDomain = parent.failureDomain;
         this.demandTimeout = parent.demandTimeout;
         this.readAheadTimeout = parent.readAheadTimeout;
     }
@@ -209,6 +215,13 @@ public final class ReaderGroup {
 
     long getReadAheadBytes() {
         return readAheadBytes;
+    }
+
+    /** Returns the number of leading levels that the failure domains of the client and {@code server} share. */
+    int computeProximity(ServerEndpoint server) {
+        return failureDomain.getDepth() == 0
+                ? 0
+                : failureDomain.countSharedLevels(FailureDomain.parse(server.getFailureDomain()));
     }
 
     AdaptiveTimeout getHedgeTimeout(ReadClass readClass) {

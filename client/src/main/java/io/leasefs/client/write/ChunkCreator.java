@@ -83,27 +83,39 @@ final class ChunkCreator {
         return allocation == null && queue.canAllocate(attempts.size(), loop.getNanoTime());
     }
 
-    /** Requests a pipeline that differs from those of {@code state}, and starts an attempt if {@code filter} accepts it. */
-    void createChunk(ReservePlanner.State state, Predicate<ReservePlanner.Chunk> filter) {
+    /**
+     * Requests a pipeline that differs from those of {@code state}, and starts an attempt if {@code filter} accepts it.
+     *
+     * @param omittedZone a zone that the pipeline should do without, or the empty string
+     */
+    void createChunk(ReservePlanner.State state, String omittedZone, Predicate<ChunkPlacement> filter) {
         AllocatePipeline.Builder request = AllocatePipeline.newBuilder()
                 .setLease(lease.lease())
+                .setOmittedZone(omittedZone)
                 .addAllPreferredStorageIds(preferredIds)
                 .addAllSuspectStorageIds(state.suspectIds());
         if (state.isUrgent()) {
             request.addAllSilentStorageIds(group.suspects.getSuspectIds(Cause.CONNECTION));
         }
         for (ReservePlanner.Chunk chunk : state.chunks()) {
-            Pipeline.Builder pipeline = request.addOpenPipelinesBuilder();
-            chunk.memberIds().forEach(storageId -> pipeline.addMembersBuilder().setStorageId(storageId));
+            if (!chunk.isReserved() || chunk.isRegularReserve()) {
+                Pipeline.Builder pipeline = request.addOpenPipelinesBuilder();
+                chunk.placement()
+                        .memberIds()
+                        .forEach(storageId -> pipeline.addMembersBuilder().setStorageId(storageId));
+            }
         }
         allocation = group.metadata
                 .withToken(lease.session().getToken())
                 .callLeader(MetadataRequest.newBuilder().setAllocate(request));
         preferredIds = List.of();
-        group.loop.handleResult(allocation, response -> startAttempt(response.getPipeline(), state, filter), error -> {
-            allocation = null;
-            reportFailure(error, true);
-        });
+        group.loop.handleResult(
+                allocation,
+                response -> startAttempt(response.getPipeline(), !omittedZone.isEmpty(), state, filter),
+                error -> {
+                    allocation = null;
+                    reportFailure(error, true);
+                });
     }
 
     /** Probes, logs and discards attempts.  */
@@ -157,13 +169,14 @@ final class ChunkCreator {
         return new CreationQueue.Attempt(Stage.CREATING, ageNanos, hasSuspect);
     }
 
-    private void startAttempt(Pipeline pipeline, ReservePlanner.State state, Predicate<ReservePlanner.Chunk> filter) {
+    private void startAttempt(
+            Pipeline pipeline, boolean omitsZone, ReservePlanner.State state, Predicate<ChunkPlacement> filter) {
         allocation = null;
         if (isStopped) {
             return;
         }
-        List<Long> memberIds = WriterChunk.listStorageIds(pipeline.getMembersList());
-        if (filter.test(new ReservePlanner.Chunk(memberIds, pipeline.getIsInOneDomain(), true))) {
+        ChunkPlacement placement = ChunkPlacement.fromPipeline(pipeline, omitsZone);
+        if (filter.test(placement)) {
             CreateReplica replica = CreateReplica.newBuilder()
                     .setFileId(lease.lease().getFileId())
                     .setChunkIndex(nextChunkIndex + attempts.size())
@@ -175,7 +188,7 @@ final class ChunkCreator {
                     .setGrant(pipeline.getGrant())
                     .setCapacityBytes(lease.session().getChunkSizeBytes())
                     .build();
-            var chunk = new WriterChunk(group, replica, pipeline.getIsInOneDomain(), listener);
+            var chunk = new WriterChunk(group, replica, placement, listener);
             attempts.add(new Attempt(chunk, waitClock.getAsLong(), state.suspectIds()));
         } else {
             queue.recordFailure(loop.getNanoTime(), true);

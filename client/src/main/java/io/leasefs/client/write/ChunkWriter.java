@@ -261,10 +261,15 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
         ReservePlanner.State plannerState = describeState(state);
         ReservePlanner.Decision decision = planner.decideCreation(plannerState, loop.getNanoTime());
         switch (decision.action()) {
-            case CREATE -> creator.createChunk(plannerState, chunk -> true);
+            case CREATE -> creator.createChunk(plannerState, "", chunk -> true);
             case SEEK_ALTERNATIVE ->
                 creator.createChunk(
-                        plannerState, chunk -> planner.isImprovement(plannerState, chunk, loop.getNanoTime()));
+                        plannerState, "", chunk -> planner.isImprovement(plannerState, chunk, loop.getNanoTime()));
+            case SEEK_STANDBY ->
+                creator.createChunk(
+                        plannerState,
+                        decision.omittedZone(),
+                        chunk -> planner.isStandby(plannerState, chunk, decision.omittedZone(), loop.getNanoTime()));
             case NONE -> {}
         }
         return decision.recheckNanos();
@@ -276,7 +281,7 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
         var usableChunks = new ArrayList<ReservePlanner.Chunk>();
         for (WriterChunk chunk : allChunks) {
             if (!chunk.isRetired()) {
-                usableChunks.add(new ReservePlanner.Chunk(chunk.memberIds, chunk.isInOneDomain, chunk.isReserved()));
+                usableChunks.add(new ReservePlanner.Chunk(chunk.placement, chunk.isReserved()));
             }
         }
         return new ReservePlanner.State(
@@ -339,7 +344,7 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
             reserveResult.complete(null);
         }
         if (needsReserves) {
-            chunks.listReserves().stream().findFirst().ifPresent(chunk -> group.releasePipeline(chunk.memberIds));
+            chunks.rankReserves(1).stream().findFirst().ifPresent(chunk -> group.releasePipeline(chunk.memberIds));
             group.closeQueue.submitClose(() -> sendClose(group.closeQueue::finishClose));
         } else {
             sendClose(() -> {});

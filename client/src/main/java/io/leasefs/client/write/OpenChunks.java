@@ -7,10 +7,10 @@ import java.util.List;
 final class OpenChunks {
     private final List<WriterChunk> chunks = new ArrayList<>(4);
 
-    /** A chunk that spans two failure domains replaces all that do not, because repair spreads only sealed chunks. */
+    /** A chunk that spans two zones replaces all that do not, because repair spreads only sealed chunks. */
     void addChunk(WriterChunk chunk) {
-        if (!chunk.isInOneDomain && !chunk.isRetired()) {
-            chunks.stream().filter(other -> other.isInOneDomain).forEach(WriterChunk::retire);
+        if (!chunk.placement.isInOneDomain() && !chunk.isRetired()) {
+            chunks.stream().filter(other -> other.placement.isInOneDomain()).forEach(WriterChunk::retire);
         }
         chunks.add(chunk);
     }
@@ -25,6 +25,21 @@ final class OpenChunks {
 
     List<WriterChunk> listReserves() {
         return chunks.stream().filter(WriterChunk::isReserved).toList();
+    }
+
+    /** Returns the reserves in the order of preference: the first {@code regularCount} regular ones, the standbys, and the rest. */
+    List<WriterChunk> rankReserves(int regularCount) {
+        var reserves = new ArrayList<WriterChunk>();
+        var standbys = new ArrayList<WriterChunk>();
+        listReserves().forEach(chunk -> (chunk.placement.isStandby() ? standbys : reserves).add(chunk));
+        reserves.addAll(Math.min(regularCount, reserves.size()), standbys);
+        return reserves;
+    }
+
+    List<WriterChunk> listStandbys() {
+        return chunks.stream()
+                .filter(chunk -> chunk.isReserved() && chunk.placement.isStandby())
+                .toList();
     }
 
     /** Extents follow the index order, so no chunk before {@code activeChunk} can be used again. */

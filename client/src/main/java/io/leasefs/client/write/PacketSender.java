@@ -233,8 +233,11 @@ final class PacketSender {
 
     private void startBestReserve(long position, long nowNanos) {
         Set<Long> suspectIds = getSuspectIds();
-        chunks.listReserves().stream()
-                .limit(MAX_CANDIDATE_COUNT)
+        // Without a leader, a skipped standby cannot be replaced.
+        List<WriterChunk> reserves =
+                group.metadata.isLeaderAbsent() ? chunks.listReserves() : chunks.rankReserves(MAX_CANDIDATE_COUNT);
+        reserves.stream()
+                .limit(MAX_CANDIDATE_COUNT + chunks.listStandbys().size())
                 .min(Comparator.comparing(chunk -> chunk.hasAnyMember(suspectIds)))
                 .ifPresent(chunk -> startReceiver(chunk, position, nowNanos));
     }
@@ -275,8 +278,11 @@ final class PacketSender {
             deadlineNanos = Math.min(deadlineNanos, chunk.suspectSilentMember(nowNanos));
         }
         long startNanos = Math.max(waitStartNanos, newest.startNanos);
-        long delayNanos =
-                health.computeDelayNanos(racers.size() - 1, hasFlush && !isBulkStream, group.metadata.isLeaderAbsent());
+        boolean isSilent = newest.chunk.probe.getDeadlineNanos() <= nowNanos;
+        // The leader may be in a zone that is cut off, so its absence must not delay the hedge to a standby.
+        boolean mayLackZone = isSilent && !chunks.listStandbys().isEmpty();
+        long delayNanos = health.computeDelayNanos(
+                racers.size() - 1, hasFlush && !isBulkStream, group.metadata.isLeaderAbsent() && !mayLackZone);
         boolean hasSuspect = newest.chunk.hasAnyMember(getSuspectIds());
         long dueNanos = startNanos + delayNanos / (hasSuspect ? PipelineHealth.DELAY_FACTOR : 1);
         long probeNanos = Math.min(dueNanos, startNanos + health.getProbeDelayNanos() * (isBulkStream ? 8 : 1));
@@ -289,10 +295,14 @@ final class PacketSender {
         if (nowNanos < dueNanos) {
             return Math.min(dueNanos, deadlineNanos);
         }
-        boolean isSilent = newest.chunk.probe.getDeadlineNanos() <= nowNanos;
         if (!hasSpareReserve
                 && nowNanos - startNanos < (isSilent ? SILENT_PIPELINE_WAIT_NANOS : SLOW_PIPELINE_WAIT_NANOS)) {
             return deadlineNanos;
+        }
+        if (mayLackZone) {
+            // Their answers are then known when the probes of the regular reserves time out.
+            chunks.listStandbys()
+                    .forEach(chunk -> chunk.probePipeline(health, Math.max(minSendNanos, dueNanos), 0, nowNanos));
         }
         WriterChunk reserve = findHedgeTarget(Math.max(minSendNanos, dueNanos), nowNanos);
         if (reserve != null) {
@@ -325,7 +335,7 @@ final class PacketSender {
     private @Nullable WriterChunk findHedgeTarget(long minSendNanos, long nowNanos) {
         Set<Long> suspectIds = getSuspectIds();
         var candidates = new ArrayList<WriterChunk>();
-        for (WriterChunk chunk : chunks.listReserves()) {
+        for (WriterChunk chunk : chunks.rankReserves(MAX_CANDIDATE_COUNT)) {
             if (candidates.size() < MAX_CANDIDATE_COUNT) {
                 chunk.probePipeline(health, minSendNanos, 0, nowNanos);
                 if (!chunk.hasAnyMember(suspectIds) && nowNanos < chunk.probe.getDeadlineNanos()) {

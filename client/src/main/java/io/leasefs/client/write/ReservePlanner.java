@@ -31,19 +31,37 @@ final class ReservePlanner {
     /** A weakness must last for 1 to 3 times this before the writer seeks an alternative, and again after a refusal. */
     private static final long ALTERNATIVE_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
 
+    /** A refused standby means that a zone is down or too small, which lasts. The writer asks again after 1 to 3 times this. */
+    private static final long STANDBY_RETRY_NANOS = Duration.ofSeconds(4).toNanos();
+
     enum Action {
         NONE,
         /** Creates a chunk on any pipeline. */
         CREATE,
         /** Requests a pipeline, and creates a chunk only if {@link #isImprovement} accepts it. */
-        SEEK_ALTERNATIVE
+        SEEK_ALTERNATIVE,
+        /** Requests a pipeline without the decision's zone, and creates a chunk only if {@link #isStandby} accepts it. */
+        SEEK_STANDBY
     }
 
-    /** @param recheckNanos when the decision may change although the state has not, or {@code Long.MAX_VALUE} */
-    record Decision(Action action, long recheckNanos) {}
+    /**
+     * The next step.
+     *
+     * @param recheckNanos when the decision may change although the state has not, or {@code Long.MAX_VALUE}
+     * @param omittedZone empty, except for {@link Action#SEEK_STANDBY}
+     */
+    record Decision(Action action, long recheckNanos, String omittedZone) {
+        Decision(Action action, long recheckNanos) {
+            this(action, recheckNanos, "");
+        }
+    }
 
     /** A chunk that receives packets, is reserved, or is being created and then counts as reserved. */
-    record Chunk(List<Long> memberIds, boolean isInOneDomain, boolean isReserved) {}
+    record Chunk(ChunkPlacement placement, boolean isReserved) {
+        boolean isRegularReserve() {
+            return isReserved && !placement.isStandby();
+        }
+    }
 
     /**
      * A writer's state.
@@ -71,6 +89,7 @@ final class ReservePlanner {
     private double sampleNanos;
     private long replacementNanos = Long.MIN_VALUE;
     private long alternativeNanos = Long.MAX_VALUE;
+    private long standbyRetryNanos = Long.MIN_VALUE;
 
     ReservePlanner(long chunkSizeBytes, RandomGenerator random) {
         this.chunkSizeBytes = chunkSizeBytes;
@@ -99,7 +118,8 @@ final class ReservePlanner {
     }
 
     Decision decideCreation(State state, long nowNanos) {
-        int reserveCount = (int) state.chunks.stream().filter(Chunk::isReserved).count();
+        int reserveCount =
+                (int) state.chunks.stream().filter(Chunk::isRegularReserve).count();
         int requiredCount = countChunks(state.uncoveredBytes);
         long recheckNanos = Long.MAX_VALUE;
         if (state.isRecording) {
@@ -108,7 +128,7 @@ final class ReservePlanner {
             int fullCount = MIN_RESERVE_COUNT + (expectedCount > 1 ? expectedCount * 5 / 4 : 0);
             boolean isPostponed = nowNanos < replacementNanos && !state.awaitsReserves;
 
-            int activeCount = reserveCount == state.chunks.size() ? 1 : 0;
+            int activeCount = state.chunks.stream().allMatch(Chunk::isReserved) ? 1 : 0;
             int targetCount = isPostponed ? Math.max(expectedCount, fullCount - fullCount / 2) : fullCount;
             requiredCount = Math.max(requiredCount, targetCount + activeCount);
             recheckNanos = isPostponed ? replacementNanos : recheckNanos;
@@ -122,6 +142,14 @@ final class ReservePlanner {
         boolean lacksTarget = (state.isRecording || state.isUrgent) && !hasReserveWithoutSuspect(state);
         if (state.isUrgent && lacksTarget) {
             return new Decision(Action.SEEK_ALTERNATIVE, recheckNanos);
+        }
+        List<String> zones = listCommonZones(state);
+        if (!zones.isEmpty()) {
+            long dueNanos = Math.max(standbyRetryNanos, replacementNanos);
+            if (nowNanos >= dueNanos && !state.isUrgent) {
+                return new Decision(Action.SEEK_STANDBY, recheckNanos, zones.get(random.nextInt(zones.size())));
+            }
+            recheckNanos = nowNanos < dueNanos ? Math.min(recheckNanos, dueNanos) : recheckNanos;
         }
         if (!lacksTarget
                 && !hasChunkInOneDomain(state)
@@ -139,14 +167,25 @@ final class ReservePlanner {
      * Returns whether {@code candidate} removes a weakness of the writer's chunks. A small cluster, or one with a single
      * failure domain, may have no such pipeline, so a refusal delays the next request.
      */
-    boolean isImprovement(State state, Chunk candidate, long nowNanos) {
-        boolean isImprovement = (hasChunkInOneDomain(state) && !candidate.isInOneDomain)
-                || !candidate.memberIds.containsAll(listCommonMembers(state))
-                || (!hasReserveWithoutSuspect(state) && Collections.disjoint(candidate.memberIds, state.suspectIds));
+    boolean isImprovement(State state, ChunkPlacement candidate, long nowNanos) {
+        boolean isImprovement = (hasChunkInOneDomain(state) && !candidate.isInOneDomain())
+                || !candidate.memberIds().containsAll(listCommonMembers(state))
+                || (!hasReserveWithoutSuspect(state) && Collections.disjoint(candidate.memberIds(), state.suspectIds));
         if (!isImprovement) {
             alternativeNanos = nowNanos + drawDelayNanos();
         }
         return isImprovement;
+    }
+
+    /** Returns whether {@code candidate} would outlast {@code omittedZone}. A refusal delays the next request. */
+    boolean isStandby(State state, ChunkPlacement candidate, String omittedZone, long nowNanos) {
+        boolean isStandby = !candidate.zones().contains(omittedZone)
+                && !candidate.isInOneDomain()
+                && Collections.disjoint(candidate.memberIds(), state.suspectIds);
+        if (!isStandby) {
+            standbyRetryNanos = nowNanos + random.nextLong(STANDBY_RETRY_NANOS, 3 * STANDBY_RETRY_NANOS);
+        }
+        return isStandby;
     }
 
     /** Returns whether a hedge may spend a reserve, so that the others still last for the rest of an outage of the leader. */
@@ -166,11 +205,12 @@ final class ReservePlanner {
 
     private static boolean hasReserveWithoutSuspect(State state) {
         return state.chunks.stream()
-                .anyMatch(chunk -> chunk.isReserved && Collections.disjoint(chunk.memberIds, state.suspectIds));
+                .anyMatch(chunk ->
+                        chunk.isReserved && Collections.disjoint(chunk.placement.memberIds(), state.suspectIds));
     }
 
     private static boolean hasChunkInOneDomain(State state) {
-        return state.chunks.stream().anyMatch(Chunk::isInOneDomain);
+        return state.chunks.stream().anyMatch(chunk -> chunk.placement.isInOneDomain());
     }
 
     /** Returns the servers whose failure would leave a recording without any chunk. */
@@ -178,9 +218,27 @@ final class ReservePlanner {
         if (!state.isRecording || state.chunks.isEmpty()) {
             return List.of();
         }
-        var memberIds = new ArrayList<>(state.chunks.get(0).memberIds);
-        state.chunks.forEach(chunk -> memberIds.retainAll(chunk.memberIds));
+        var memberIds = new ArrayList<>(state.chunks.get(0).placement.memberIds());
+        state.chunks.forEach(chunk -> memberIds.retainAll(chunk.placement.memberIds()));
         return memberIds;
+    }
+
+    /**
+     * Returns the zones whose failure would leave a recording without a reserve. The next regular reserve and the standbys
+     * before it do not count, because the next chunk switch ends them.
+     */
+    private static List<String> listCommonZones(State state) {
+        List<Chunk> laterChunks = state.chunks.stream()
+                .dropWhile(chunk -> !chunk.isRegularReserve())
+                .skip(1)
+                .filter(Chunk::isReserved)
+                .toList();
+        if (!state.isRecording || laterChunks.isEmpty()) {
+            return List.of();
+        }
+        var zones = new ArrayList<>(laterChunks.get(0).placement.zones());
+        laterChunks.forEach(chunk -> zones.retainAll(chunk.placement.zones()));
+        return zones;
     }
 
     private int countChunks(long byteCount) {

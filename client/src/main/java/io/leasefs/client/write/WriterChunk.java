@@ -38,7 +38,7 @@ final class WriterChunk implements WriteStream.Listener {
 
     final CreateReplica replica;
     final List<Long> memberIds;
-    final boolean isInOneDomain;
+    final ChunkPlacement placement;
     final PipelineProbe probe = new PipelineProbe();
     final TransitWindow transit;
     private final SuspectServers suspects;
@@ -54,18 +54,14 @@ final class WriterChunk implements WriteStream.Listener {
     private long sentPosition;
     private int packetCount;
 
-    WriterChunk(WriterGroup group, CreateReplica replica, boolean isInOneDomain, Listener listener) {
+    WriterChunk(WriterGroup group, CreateReplica replica, ChunkPlacement placement, Listener listener) {
         this.replica = replica;
-        this.memberIds = listStorageIds(replica.getMembersList());
-        this.isInOneDomain = isInOneDomain;
+        this.memberIds = placement.memberIds();
+        this.placement = placement;
         this.transit = new TransitWindow(group.transitLimit, group.eventLoop);
         this.suspects = group.suspects;
         this.listener = listener;
         this.stream = group.loop.getPipelinePool().openWriteStream(replica, this);
-    }
-
-    static List<Long> listStorageIds(List<ServerEndpoint> members) {
-        return members.stream().map(ServerEndpoint::getStorageId).toList();
     }
 
     int getIndex() {

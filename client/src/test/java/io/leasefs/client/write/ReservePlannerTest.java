@@ -16,7 +16,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A chunk is written as its servers' digits, with "*" if it is active and "!" if it is in one domain. Server 9 is a suspect. */
+/**
+ * A chunk is written as its servers' digits and its zones' letters, with "*" if it is active, "!" if it is in one domain
+ * and "~" if it is a standby. Server 9 is a suspect.
+ */
 class ReservePlannerTest {
     private static final long CHUNK_BYTES = 64_000_000;
 
@@ -125,8 +128,42 @@ class ReservePlannerTest {
         *123 459 129    | 456  | true
         """)
     void acceptsOnlyImprovement(String chunks, String candidate, boolean isExpected) {
-        assertThat(planner.isImprovement(createState(chunks, -1, true, false), parseChunk(candidate), 0))
+        assertThat(planner.isImprovement(
+                        createState(chunks, -1, true, false),
+                        parseChunk(candidate).placement(),
+                        0))
                 .isEqualTo(isExpected);
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', textBlock = """
+        # case                    | chunks                                            | action       | zones
+        no standby                | *123abc 456abc 123abc                             | SEEK_STANDBY | abc
+        one zone left             | *123abc 456abc 123abc ~235bc ~134ac               | SEEK_STANDBY | c
+        each zone omitted         | *123abc 456abc 123abc ~235bc ~134ac ~124ab        | NONE         | ''
+        next switch ends standbys | *123abc ~235bc ~134ac ~124ab 456abc 123abc        | SEEK_STANDBY | abc
+        standby is no reserve     | *123abc 456abc ~235bc ~134ac ~124ab               | CREATE       | ''
+        many zones                | *123abc 456def 123abc 456def                      | NONE         | ''
+        """)
+    void keepsReserveWithoutEachZone(String name, String chunks, Action expectedAction, String allowedZones) {
+        ReservePlanner.Decision decision = planner.decideCreation(createState(chunks, -1, true, false), 0);
+
+        assertThat(decision.action()).isEqualTo(expectedAction);
+        assertThat(allowedZones).contains(decision.omittedZone());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"123abc", "!147b", "239bc"})
+    void delaysNextStandbyAfterRefusal(String candidate) {
+        State state = createState("*123abc 456abc 123abc", -1, true, false);
+
+        assertThat(planner.isStandby(state, parseChunk(candidate).placement(), "a", 0))
+                .isFalse();
+
+        ReservePlanner.Decision decision = planner.decideCreation(state, 0);
+        assertThat(decision.action()).isEqualTo(Action.NONE);
+        assertThat(planner.decideCreation(state, decision.recheckNanos()).action())
+                .isEqualTo(Action.SEEK_STANDBY);
     }
 
     private static State createState(String text, long uncoveredBytes, boolean isRecording, boolean isUrgent) {
@@ -143,6 +180,11 @@ class ReservePlannerTest {
                 .filter(Character::isDigit)
                 .mapToObj(digit -> (long) digit - '0')
                 .toList();
-        return new Chunk(memberIds, text.contains("!"), !text.contains("*"));
+        List<String> zones = text.chars()
+                .filter(Character::isLetter)
+                .mapToObj(Character::toString)
+                .toList();
+        return new Chunk(
+                new ChunkPlacement(memberIds, text.contains("!"), zones, text.contains("~")), !text.contains("*"));
     }
 }

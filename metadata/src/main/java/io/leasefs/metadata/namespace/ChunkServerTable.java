@@ -2,6 +2,7 @@ package io.leasefs.metadata.namespace;
 
 import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.metadata.wire.SetDecommission;
+import io.leasefs.protocol.FailureDomain;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ErrorCode;
@@ -73,8 +74,8 @@ public final class ChunkServerTable {
         return maintenance;
     }
 
-    /** If the domain is in maintenance already, changes only the duration, and that only if {@code mayChangeDuration}. */
-    void startMaintenance(Maintenance request, boolean mayChangeDuration) throws LeaseFsException {
+    /** If the domain is in maintenance already, changes only the duration, and that only from log version 7 on. */
+    void startMaintenance(Maintenance request, int logFormatVersion) throws LeaseFsException {
         String domain = request.getFailureDomain();
         if (request.getId() == 0
                 || request.getDurationSeconds() < MIN_MAINTENANCE_SECONDS
@@ -86,7 +87,7 @@ public final class ChunkServerTable {
         }
         if (getMaintenance().getId() != 0) {
             if (getMaintenance().getFailureDomain().equals(domain)) {
-                if (mayChangeDuration) {
+                if (logFormatVersion >= LogFormat.VERSION_7) {
                     Maintenance changed =
                             request.toBuilder().setId(getMaintenance().getId()).build();
                     getServers().stream()
@@ -103,17 +104,41 @@ public final class ChunkServerTable {
                     getMaintenance().getFailureDomain());
         }
         List<ChunkServerRecord> servers = getServers().stream()
-                .filter(server -> server.getFailureDomain().equals(domain))
+                .filter(server -> isInDomain(server, domain, logFormatVersion))
                 .toList();
         if (servers.isEmpty()) {
             throw LeaseFsException.create(
-                    ErrorCode.NOT_FOUND, "no chunk server is registered in failure domain %s", domain);
+                    ErrorCode.NOT_FOUND,
+                    "no chunk server is registered in failure domain %s%s",
+                    domain,
+                    logFormatVersion >= LogFormat.VERSION_8
+                            ? ""
+                            : "; until all metadata servers are upgraded, name a whole failure.domain");
         }
-        checkRemainingServers(
-                "a maintenance of " + domain,
-                server -> server.getFailureDomain().equals(domain));
+        checkRemainingServers("a maintenance of " + domain, server -> isInDomain(server, domain, logFormatVersion));
         servers.forEach(
                 server -> putServer(server.toBuilder().setMaintenance(request).build()));
+    }
+
+    private static boolean isInDomain(ChunkServerRecord server, String domain, int logFormatVersion) {
+        return logFormatVersion >= LogFormat.VERSION_8
+                ? FailureDomain.containsPath(domain, server.getFailureDomain())
+                : server.getFailureDomain().equals(domain);
+    }
+
+    /** Returns the server named {@code nameOrDomain}, or else those in that failure domain. */
+    public List<ChunkServerRecord> resolveServers(String nameOrDomain) throws LeaseFsException {
+        ChunkServerRecord namedServer = findServerByName(nameOrDomain);
+        List<ChunkServerRecord> servers = namedServer != null
+                ? List.of(namedServer)
+                : getServers().stream()
+                        .filter(server -> FailureDomain.containsPath(nameOrDomain, server.getFailureDomain()))
+                        .toList();
+        if (servers.isEmpty()) {
+            throw LeaseFsException.create(
+                    ErrorCode.NOT_FOUND, "no chunk server is registered as %s or in that failure domain", nameOrDomain);
+        }
+        return servers;
     }
 
     void endMaintenance(long maintenanceId) {
@@ -125,7 +150,8 @@ public final class ChunkServerTable {
                         putServer(server.toBuilder().clearMaintenance().build()));
     }
 
-    private void checkRemainingServers(String action, Predicate<ChunkServerRecord> isLeaving) throws LeaseFsException {
+    /** Refuses an {@code action} after which fewer than three servers would be in service. */
+    public void checkRemainingServers(String action, Predicate<ChunkServerRecord> isLeaving) throws LeaseFsException {
         long remainingCount = getServers().stream()
                 .filter(server -> !isLeaving.test(server) && isInService(server) && !server.hasMaintenance())
                 .count();
@@ -165,7 +191,8 @@ public final class ChunkServerTable {
         }
         ChunkServerRecord.Builder record =
                 server.toBuilder().setDecommissionId(previous == null ? 0 : previous.getDecommissionId());
-        if (getMaintenance().getId() != 0 && getMaintenance().getFailureDomain().equals(server.getFailureDomain())) {
+        if (getMaintenance().getId() != 0
+                && isInDomain(server, getMaintenance().getFailureDomain(), logFormatVersion)) {
             record.setMaintenance(getMaintenance());
         }
         putServer(record.build());

@@ -373,8 +373,7 @@ public final class MetadataState {
                 trashEditor.purgeEntries(edit.getPurgeTrashEntries().getIdsList());
             case SET_TRASH_ENTRY_SIZE -> trashEditor.setEntrySize(edit.getSetTrashEntrySize());
             case REGISTER_SERVER -> chunkServers.registerServer(edit.getRegisterServer(), getLogFormatVersion());
-            case START_MAINTENANCE ->
-                chunkServers.startMaintenance(edit.getStartMaintenance(), getLogFormatVersion() >= LogFormat.VERSION_7);
+            case START_MAINTENANCE -> chunkServers.startMaintenance(edit.getStartMaintenance(), getLogFormatVersion());
             case END_MAINTENANCE_ID -> chunkServers.endMaintenance(edit.getEndMaintenanceId());
             case SET_DECOMMISSION -> chunkServers.setDecommission(edit.getSetDecommission());
             case DECLARE_DEAD_STORAGE_ID -> chunkServers.declareServerDead(edit.getDeclareDeadStorageId());

@@ -3,6 +3,7 @@ package io.leasefs.metadata.overview;
 import static io.leasefs.metadata.alert.Alerts.createAlert;
 import static io.leasefs.metadata.alert.Alerts.joinNames;
 
+import io.leasefs.protocol.FailureDomain;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.Alert;
 import io.leasefs.protocol.wire.ChunkServerStatus;
@@ -73,6 +74,11 @@ public final class Diagnosis {
             checkChunkServers(leader.getStorage());
             checkChunks(leader.getStorage());
             checkBackupDirectory(leader.getServer());
+            MemberZones.findAlert(
+                            leader,
+                            streamStatuses().map(ClusterStatus::getServer).toList())
+                    .ifPresent(alert ->
+                            findings.add(Finding.newBuilder().setAlert(alert).build()));
             leader.getRecordingProblemsList().forEach(this::addRecordingProblem);
         });
         checkGateways();
@@ -241,8 +247,8 @@ public final class Diagnosis {
 
     private static boolean isInMaintenance(StorageStatus storage, ChunkServerStatus server) {
         return storage.hasMaintenance()
-                && server.getFailureDomain()
-                        .equals(storage.getMaintenance().getMaintenance().getFailureDomain());
+                && FailureDomain.containsPath(
+                        storage.getMaintenance().getMaintenance().getFailureDomain(), server.getFailureDomain());
     }
 
     private void checkChunks(StorageStatus storage) {

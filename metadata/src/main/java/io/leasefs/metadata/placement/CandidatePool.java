@@ -1,12 +1,14 @@
 package io.leasefs.metadata.placement;
 
+import io.leasefs.protocol.FailureDomain;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A selection takes the lowest penalty among at most {@value #MAX_SAMPLE_COUNT} random samples, and stops at the
  * second server without a penalty. Load and free space break ties, so this is a choice of two: it evens out load
  * without sending every request between two heartbeats to one server. Samples are uniform over the servers at
- * first and then over the failure domains, which finds a small domain beside a large one. A pool with at most
+ * first and then over the racks and the zones in turn, which finds a small domain beside a large one. A pool with at most
  * {@value #MAX_SAMPLE_COUNT} servers is sampled without replacement, so its result has the lowest penalty of all.
  */
 final class CandidatePool<C extends PlacementCandidate> {
@@ -27,17 +29,19 @@ final class CandidatePool<C extends PlacementCandidate> {
     private static final double MIN_AVAILABLE_FRACTION = 0.001;
 
     private final List<C> candidates;
-    private final List<List<C>> domains;
+    private final List<List<C>> racks;
+    private final List<List<C>> zones;
 
-    CandidatePool(List<C> candidates) {
+    CandidatePool(List<C> candidates, Topology topology) {
         this.candidates = new ArrayList<>(candidates);
-        Map<String, List<C>> candidatesByDomain = new LinkedHashMap<>();
-        for (C candidate : candidates) {
-            candidatesByDomain
-                    .computeIfAbsent(candidate.getFailureDomain(), _ -> new ArrayList<>())
-                    .add(candidate);
-        }
-        this.domains = List.copyOf(candidatesByDomain.values());
+        racks = groupCandidates(PlacementCandidate::getFailureDomain);
+        zones = groupCandidates(candidate -> topology.getZone(candidate.getFailureDomain()));
+    }
+
+    private List<List<C>> groupCandidates(Function<C, FailureDomain> domainFunction) {
+        return List.copyOf(candidates.stream()
+                .collect(Collectors.groupingBy(domainFunction, LinkedHashMap::new, Collectors.toList()))
+                .values());
     }
 
     /** Returns a server with a low penalty, or null if every sampled server is {@link #EXCLUDED}. */
@@ -68,6 +72,7 @@ final class CandidatePool<C extends PlacementCandidate> {
             Collections.swap(candidates, sampleIndex, random.nextInt(sampleIndex, candidates.size()));
             return candidates.get(sampleIndex);
         }
+        List<List<C>> domains = sampleIndex % 2 == 0 ? racks : zones;
         List<C> group = sampleIndex < UNIFORM_SAMPLE_COUNT ? candidates : domains.get(random.nextInt(domains.size()));
         return group.get(random.nextInt(group.size()));
     }

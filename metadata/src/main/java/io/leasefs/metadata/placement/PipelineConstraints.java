@@ -1,5 +1,6 @@
 package io.leasefs.metadata.placement;
 
+import io.leasefs.protocol.FailureDomain;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.AllocatePipeline;
 import io.leasefs.protocol.wire.Pipeline;
@@ -13,79 +14,105 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Ranks the servers for one writer's next pipeline. Each penalty outweighs all lower ones together. */
 final class PipelineConstraints {
-    private static final int CUT_OFF_PENALTY = 1024;
-    private static final int HUNG_PENALTY = 512;
-    private static final int SUSPECT_PENALTY = 256;
-    private static final int DOMAIN_WITH_SILENT_SERVERS_PENALTY = 128;
-    private static final int DOMAIN_IN_PIPELINE_PENALTY = 64;
-    private static final int DOMAIN_WITH_ONE_SILENT_SERVER_PENALTY = 32;
-    private static final int SLOW_PENALTY = 16;
-    private static final int SERVER_IN_ALL_PIPELINES_PENALTY = 8;
-    private static final int SERVER_IN_LAST_PIPELINE_PENALTY = 4;
-    private static final int DOMAIN_IN_ALL_PIPELINES_PENALTY = 2;
-    private static final int DOMAIN_IN_LAST_PIPELINE_PENALTY = 1;
+    private static final int CUT_OFF_PENALTY = 1 << 15;
+    private static final int HUNG_PENALTY = 1 << 14;
+    private static final int SUSPECT_PENALTY = 1 << 13;
+    private static final int RACK_WITH_SILENT_SERVERS_PENALTY = 1 << 12;
+    private static final int ZONE_WITH_SILENT_RACKS_PENALTY = 1 << 11;
+    private static final int ONE_ZONE_PENALTY = 1 << 10;
+    private static final int OMITTED_ZONE_PENALTY = 1 << 9;
+    private static final int RACK_IN_PIPELINE_PENALTY = 1 << 8;
+    private static final int RACK_WITH_ONE_SILENT_SERVER_PENALTY = 1 << 7;
+    private static final int ZONE_WITH_ONE_SILENT_RACK_PENALTY = 1 << 6;
+    private static final int SLOW_PENALTY = 1 << 5;
+    private static final int ZONE_IN_PIPELINE_PENALTY = 1 << 4;
+    private static final int SERVER_IN_ALL_PIPELINES_PENALTY = 1 << 3;
+    private static final int SERVER_IN_LAST_PIPELINE_PENALTY = 1 << 2;
+    private static final int RACK_IN_ALL_PIPELINES_PENALTY = 1 << 1;
+    private static final int RACK_IN_LAST_PIPELINE_PENALTY = 1;
 
+    private final Topology topology;
     private final LongSet suspectIds;
-    private final Map<String, Integer> penaltiesBySilentDomain = new HashMap<>();
+    private final @Nullable FailureDomain omittedZone;
+    private final Map<FailureDomain, Integer> penaltiesBySilentRack = new HashMap<>();
+    private final Map<FailureDomain, Integer> penaltiesBySilentZone = new HashMap<>();
     private final LongList lastPipelineIds = new LongArrayList();
-    private final List<String> lastPipelineDomains = new ArrayList<>();
+    private final List<FailureDomain> lastPipelineRacks = new ArrayList<>();
     private final LongList commonIds = new LongArrayList();
-    private final List<String> commonDomains = new ArrayList<>();
+    private final List<FailureDomain> commonRacks = new ArrayList<>();
 
-    /** @param domainLookup returns the failure domain of a storage id, or the empty string */
-    PipelineConstraints(AllocatePipeline request, LongFunction<String> domainLookup) {
+    PipelineConstraints(AllocatePipeline request, Topology topology) {
+        this.topology = topology;
         suspectIds = new LongOpenHashSet(request.getSuspectStorageIdsList());
+        omittedZone = request.getOmittedZone().isEmpty() ? null : FailureDomain.parse(request.getOmittedZone());
         for (long storageId : Set.copyOf(request.getSilentStorageIdsList())) {
-            penaltiesBySilentDomain.merge(
-                    domainLookup.apply(storageId),
-                    DOMAIN_WITH_ONE_SILENT_SERVER_PENALTY,
-                    (_, _) -> DOMAIN_WITH_SILENT_SERVERS_PENALTY);
+            penaltiesBySilentRack.merge(
+                    topology.getDomain(storageId),
+                    RACK_WITH_ONE_SILENT_SERVER_PENALTY,
+                    (_, _) -> RACK_WITH_SILENT_SERVERS_PENALTY);
+        }
+        if (topology.hasNestedDomains()) {
+            for (FailureDomain rack : penaltiesBySilentRack.keySet()) {
+                penaltiesBySilentZone.merge(
+                        topology.getZone(rack),
+                        ZONE_WITH_ONE_SILENT_RACK_PENALTY,
+                        (_, _) -> ZONE_WITH_SILENT_RACKS_PENALTY);
+            }
         }
         boolean isFirst = true;
         for (Pipeline pipeline : request.getOpenPipelinesList()) {
             lastPipelineIds.clear();
-            lastPipelineDomains.clear();
+            lastPipelineRacks.clear();
             int memberCount = Math.min(pipeline.getMembersCount(), Protocols.REPLICA_COUNT);
             for (ServerEndpoint member : pipeline.getMembersList().subList(0, memberCount)) {
                 lastPipelineIds.add(member.getStorageId());
-                lastPipelineDomains.add(domainLookup.apply(member.getStorageId()));
+                lastPipelineRacks.add(topology.getDomain(member.getStorageId()));
             }
             if (isFirst) {
                 commonIds.addAll(lastPipelineIds);
-                commonDomains.addAll(lastPipelineDomains);
+                commonRacks.addAll(lastPipelineRacks);
                 isFirst = false;
             } else {
                 commonIds.retainAll(lastPipelineIds);
-                commonDomains.retainAll(lastPipelineDomains);
+                commonRacks.retainAll(lastPipelineRacks);
             }
         }
     }
 
     /** Returns the penalty for adding {@code candidate} to the {@code members} selected so far. */
     int computePenalty(PlacementCandidate candidate, List<? extends PlacementCandidate> members) {
-        long storageId = candidate.getStorageId();
-        int penalty = 0;
-        for (PlacementCandidate member : members) {
-            if (member.getStorageId() == storageId) {
-                return CandidatePool.EXCLUDED;
-            }
-            if (member.getFailureDomain().equals(candidate.getFailureDomain())) {
-                penalty = DOMAIN_IN_PIPELINE_PENALTY;
-            }
+        if (members.contains(candidate)) {
+            return CandidatePool.EXCLUDED;
         }
-        return penalty
-                + penaltiesBySilentDomain.getOrDefault(candidate.getFailureDomain(), 0)
+        FailureDomain rack = candidate.getFailureDomain();
+        boolean sharesZone = topology.requiresDistinctZones() && topology.countInZone(members, rack) > 0;
+        return computeServerPenalty(candidate)
+                + (topology.completesOneZone(members, rack) ? ONE_ZONE_PENALTY : 0)
+                + (Topology.countInRack(members, rack) > 0 ? RACK_IN_PIPELINE_PENALTY : 0)
+                + (sharesZone ? ZONE_IN_PIPELINE_PENALTY : 0);
+    }
+
+    /** Returns the part of the penalty that does not depend on the other members. */
+    int computeServerPenalty(PlacementCandidate candidate) {
+        long storageId = candidate.getStorageId();
+        FailureDomain rack = candidate.getFailureDomain();
+        int silencePenalty = penaltiesBySilentRack.isEmpty()
+                ? 0
+                : penaltiesBySilentRack.getOrDefault(rack, 0)
+                        + penaltiesBySilentZone.getOrDefault(topology.getZone(rack), 0);
+        return silencePenalty
                 + (candidate.isCutOff() ? CUT_OFF_PENALTY : 0)
                 + (candidate.isHung() ? HUNG_PENALTY : 0)
                 + (candidate.isSlow() ? SLOW_PENALTY : 0)
                 + (suspectIds.contains(storageId) ? SUSPECT_PENALTY : 0)
+                + (omittedZone != null && omittedZone.contains(rack) ? OMITTED_ZONE_PENALTY : 0)
                 + (commonIds.contains(storageId) ? SERVER_IN_ALL_PIPELINES_PENALTY : 0)
                 + (lastPipelineIds.contains(storageId) ? SERVER_IN_LAST_PIPELINE_PENALTY : 0)
-                + (commonDomains.contains(candidate.getFailureDomain()) ? DOMAIN_IN_ALL_PIPELINES_PENALTY : 0)
-                + (lastPipelineDomains.contains(candidate.getFailureDomain()) ? DOMAIN_IN_LAST_PIPELINE_PENALTY : 0);
+                + (commonRacks.contains(rack) ? RACK_IN_ALL_PIPELINES_PENALTY : 0)
+                + (lastPipelineRacks.contains(rack) ? RACK_IN_LAST_PIPELINE_PENALTY : 0);
     }
 }

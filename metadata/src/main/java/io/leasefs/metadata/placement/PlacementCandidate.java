@@ -1,12 +1,13 @@
 package io.leasefs.metadata.placement;
 
+import io.leasefs.protocol.FailureDomain;
 import io.leasefs.protocol.wire.ServerUsage;
 
 /** A chunk server that can store a new replica. */
 public interface PlacementCandidate {
     long getStorageId();
 
-    String getFailureDomain();
+    FailureDomain getFailureDomain();
 
     /** Returns the usage in the server's last heartbeat. */
     ServerUsage getUsage();

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import io.leasefs.metadata.namespace.FileInode;
-import io.leasefs.metadata.placement.ReplicaPlacer;
 import io.leasefs.metadata.report.ChunkReplicas;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ReportStream;
@@ -213,8 +212,9 @@ final class ChunkReconciler {
             return;
         }
         while (confirmedHolders.size() > chunk.requiredCount) {
-            ServerState surplusHolder =
-                    ReplicaPlacer.selectSurplusHolder(confirmedHolders, rebalancer.findMoveSource(chunkId));
+            ServerState surplusHolder = scope.directory()
+                    .getPlacer()
+                    .selectSurplusHolder(confirmedHolders, rebalancer.findMoveSource(chunkId));
             confirmedHolders.remove(surplusHolder);
             excessHolders.add(surplusHolder.getStream());
         }

@@ -1,7 +1,9 @@
 package io.leasefs.metadata.repair;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.placement.Topology;
 import io.leasefs.metadata.repair.CopyRequest.Source;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ReportStream;
@@ -126,16 +128,14 @@ final class CopyPlanner {
     }
 
     /**
-     * A chunk that was placed while only one failure domain responded gets a fourth replica in another domain. Repair
+     * A chunk that was placed while only one zone responded gets a fourth replica in another zone. Repair
      * then deletes one of the first three.
      */
     private boolean needsOtherDomain(List<ReportStream> holders) {
+        Topology topology = scope.directory().getTopology();
         return holders.size() >= Protocols.REPLICA_COUNT
-                && holders.stream()
-                        .allMatch(holder -> holder.getServer()
-                                .getFailureDomain()
-                                .equals(holders.getFirst().getServer().getFailureDomain()))
-                && scope.directory().hasSeveralDomains();
+                && topology.hasSeveralDomains()
+                && topology.isInOneZone(Lists.transform(holders, ReportStream::getServer));
     }
 
     /** Keeps three replicas of the prefix of a chunk whose other bytes no responsive server holds. */

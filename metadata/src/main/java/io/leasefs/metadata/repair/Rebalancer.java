@@ -4,7 +4,6 @@ import static io.leasefs.metadata.alert.Alerts.createAlert;
 
 import io.leasefs.metadata.namespace.ChunkServerTable;
 import io.leasefs.metadata.namespace.FileInode;
-import io.leasefs.metadata.placement.ReplicaPlacer;
 import io.leasefs.metadata.repair.CopyRequest.Source;
 import io.leasefs.metadata.report.ChunkCursor;
 import io.leasefs.metadata.report.ChunkReplicas;
@@ -201,7 +200,7 @@ final class Rebalancer {
                 if (source.isImprovedByMoveTo(target)
                         && !isThrottled(source)
                         && !deletes.isPending(target.getServer().getStorageId(), chunkId)
-                        && ReplicaPlacer.allowsMove(holders, source.getServer(), target.getServer())) {
+                        && scope.directory().getPlacer().allowsMove(holders, source.getServer(), target.getServer())) {
                     var chunk =
                             new SealedChunkState(scope.term().getGeneration(), file, chunkId.chunkIndex(), replicas);
                     tryStartMove(chunkId, chunk, holders, new Move(source.getServer(), target.getServer()));

@@ -148,8 +148,9 @@ public final class LocationSweeper {
         private final BitSet decommissionedSlots = slots.selectSlots(ServerState::isDecommissioned);
         private final BitSet servingSlots = slots.selectSlots(ServerState::isInService);
         private final boolean collectsFindings = listener != null;
-        private final boolean checksDomains = collectsFindings && directory.hasSeveralDomains();
-        private final int[] domainNumbers = slots.numberDomains();
+        private final boolean checksDomains =
+                collectsFindings && directory.getTopology().hasSeveralDomains();
+        private final int[] domainNumbers = slots.numberZones(directory.getTopology());
         private final IntArrayList chunkSlots = new IntArrayList();
         /** The retired slots of servers that have restarted or reconnected with a disk offline. */
         private final Int2ObjectMap<ServerState> offlineServersBySlot = new Int2ObjectOpenHashMap<>();

@@ -3,6 +3,8 @@ package io.leasefs.metadata.report;
 import io.leasefs.metadata.namespace.ChunkServerTable;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.placement.ReplicaPlacer;
+import io.leasefs.metadata.placement.Topology;
+import io.leasefs.protocol.FailureDomain;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.ServerHello;
@@ -31,7 +33,7 @@ public final class ServerDirectory {
     private @Nullable ReplicaPlacer<ServerState> placer;
 
     private @Nullable BitSet responsiveMemberSlots;
-    private @Nullable Boolean hasSeveralDomains;
+    private @Nullable Topology topology;
     private Set<Long> suspendedStorageIds = Set.of();
 
     public ServerDirectory(MetadataState state, long chunkSizeBytes, Duration offlineDiskTimeout, LocationStore store) {
@@ -90,29 +92,24 @@ public final class ServerDirectory {
     /** Returns the placement policy over the responsive members that have space for a chunk. */
     public ReplicaPlacer<ServerState> getPlacer() {
         if (placer == null) {
-            placer = new ReplicaPlacer<>(servers.values().stream()
-                    .filter(server -> server.isResponsive
-                            && server.isInService()
-                            && !server.isInMaintenance()
-                            && !isSuspended(server)
-                            && hasSpace(server))
-                    .toList());
+            placer = new ReplicaPlacer<>(
+                    servers.values().stream()
+                            .filter(server -> server.isResponsive
+                                    && server.isInService()
+                                    && !server.isInMaintenance()
+                                    && !isSuspended(server)
+                                    && hasSpace(server))
+                            .toList(),
+                    getTopology());
         }
         return placer;
     }
 
-    /** Returns whether the members in service, silent ones included, are in more than one failure domain. */
-    public boolean hasSeveralDomains() {
-        if (hasSeveralDomains == null) {
-            hasSeveralDomains = servers.values().stream()
-                    .filter(ServerState::isInService)
-                    .map(ServerState::getFailureDomain)
-                    .distinct()
-                    .skip(1)
-                    .findAny()
-                    .isPresent();
+    public Topology getTopology() {
+        if (topology == null) {
+            topology = new Topology(registrations.getServers());
         }
-        return hasSeveralDomains;
+        return topology;
     }
 
     BitSet getResponsiveMemberSlots() {
@@ -123,7 +120,6 @@ public final class ServerDirectory {
     }
 
     private void invalidateCaches() {
-        hasSeveralDomains = null;
         placer = null;
         responsiveMemberSlots = null;
     }
@@ -133,8 +129,9 @@ public final class ServerDirectory {
         ServerState server = servers.get(storageId);
         if (server != null) {
             server.registration = registrations.findServer(storageId);
-            invalidateCaches();
         }
+        topology = null;
+        invalidateCaches();
     }
 
     /** Starts a server's next stream, after the caller closed its previous one. Returns null if no slot is free. */
@@ -153,9 +150,14 @@ public final class ServerDirectory {
         servers.put(storageId, server);
         server.streams.add(stream);
         server.hello = hello;
-        server.readEndpoint = hello.getEndpoint().toBuilder().clearBootId().build();
+        server.failureDomain = FailureDomain.parse(hello.getFailureDomain());
+        server.readEndpoint = hello.getEndpoint().toBuilder()
+                .clearBootId()
+                .setFailureDomain(hello.getFailureDomain())
+                .build();
         updateUsage(server, hello.getUsage());
-        updateRegistration(storageId);
+        server.registration = registrations.findServer(storageId);
+        invalidateCaches();
         return stream;
     }
 

@@ -4,6 +4,7 @@ import io.leasefs.metadata.namespace.ChunkServerTable;
 import io.leasefs.metadata.placement.PlacementCandidate;
 import io.leasefs.metadata.placement.WriteLoads;
 import io.leasefs.metadata.wire.ChunkServerRecord;
+import io.leasefs.protocol.FailureDomain;
 import io.leasefs.protocol.wire.ServerEndpoint;
 import io.leasefs.protocol.wire.ServerHello;
 import io.leasefs.protocol.wire.ServerUsage;
@@ -18,6 +19,7 @@ public final class ServerState implements PlacementCandidate {
     final List<ReportStream> streams = new ArrayList<>();
 
     ServerHello hello;
+    FailureDomain failureDomain = FailureDomain.ROOT;
     ServerEndpoint readEndpoint = ServerEndpoint.getDefaultInstance();
     ServerUsage usage = ServerUsage.getDefaultInstance();
     int assignedReplicaCount;
@@ -52,11 +54,11 @@ public final class ServerState implements PlacementCandidate {
     }
 
     @Override
-    public String getFailureDomain() {
-        return hello.getFailureDomain();
+    public FailureDomain getFailureDomain() {
+        return failureDomain;
     }
 
-    /** Returns the endpoint without a boot id. */
+    /** Returns the endpoint with the failure domain, and without a boot id. */
     public ServerEndpoint getReadEndpoint() {
         return readEndpoint;
     }

@@ -1,6 +1,8 @@
 package io.leasefs.metadata.report;
 
 import io.leasefs.metadata.location.FileLocations;
+import io.leasefs.metadata.placement.Topology;
+import io.leasefs.protocol.FailureDomain;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -79,14 +81,14 @@ public final class SlotTable {
         return slots;
     }
 
-    /** Returns a number for each slot in use, which is equal for the servers of one failure domain. */
-    int[] numberDomains() {
-        var numbersByDomain = new HashMap<String, Integer>();
+    /** Returns a number for each slot in use, which is equal for the servers of one zone. */
+    int[] numberZones(Topology topology) {
+        var numbersByDomain = new HashMap<FailureDomain, Integer>();
         var domainNumbers = new int[streamsBySlot.size()];
         for (ReportStream stream : streamsBySlot) {
             if (stream != null) {
-                domainNumbers[stream.slot] =
-                        numbersByDomain.computeIfAbsent(stream.getServer().getFailureDomain(), _ -> stream.slot);
+                domainNumbers[stream.slot] = numbersByDomain.computeIfAbsent(
+                        topology.getZone(stream.getServer().getFailureDomain()), _ -> stream.slot);
             }
         }
         return domainNumbers;

@@ -158,6 +158,7 @@ final class NamespaceReader {
             openChunk.addMembers(ServerEndpoint.newBuilder()
                     .setStorageId(storageId)
                     .setIpAddress(storage.findIpAddress(storageId))
+                    .setFailureDomain(server == null ? "" : server.getFailureDomain())
                     .setAddress(server == null ? "" : server.getAddress()));
         }
         return openChunk.build();

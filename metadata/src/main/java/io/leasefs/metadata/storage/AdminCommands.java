@@ -2,6 +2,7 @@ package io.leasefs.metadata.storage;
 
 import io.leasefs.metadata.liveness.DomainMaintenance;
 import io.leasefs.metadata.log.Responses;
+import io.leasefs.metadata.namespace.ChunkServerTable;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.IdAllocator;
 import io.leasefs.metadata.recovery.RecoveryManager;
@@ -14,6 +15,7 @@ import io.leasefs.metadata.restore.UnknownReplicas;
 import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.SetDecommission;
+import io.leasefs.protocol.FailureDomain;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
@@ -27,9 +29,11 @@ import io.leasefs.protocol.wire.RecoveryPage;
 import io.leasefs.protocol.wire.StuckRecovery;
 import java.util.List;
 import java.util.PrimitiveIterator;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /** The operator's decisions for the cases in which the system waits rather than guesses. */
@@ -174,18 +178,27 @@ public final class AdminCommands {
         scope.proposeEdit(Edit.newBuilder().setRemoveStorageId(server.getStorageId()), callback);
     }
 
-    private void setDecommission(String name, long decommissionId, Consumer<MetadataResponse> callback)
+    private void setDecommission(String nameOrDomain, long decommissionId, Consumer<MetadataResponse> callback)
             throws LeaseFsException {
-        ChunkServerRecord server = scope.state().getChunkServers().getServerByName(name);
-        if (decommissionId != 0) {
-            checkUsableServers("decommissioning " + name, other -> other.getStorageId() == server.getStorageId());
+        ChunkServerTable table = scope.state().getChunkServers();
+        List<ChunkServerRecord> servers = table.resolveServers(nameOrDomain);
+        if (decommissionId != 0 && servers.stream().anyMatch(server -> server.getDecommissionId() == 0)) {
+            Set<Long> storageIds =
+                    servers.stream().map(ChunkServerRecord::getStorageId).collect(Collectors.toSet());
+            String action = "decommissioning " + nameOrDomain;
+            checkUsableServers(action, server -> storageIds.contains(server.getStorageId()));
+            // Each server has an edit of its own, so the log alone would refuse only the last ones.
+            table.checkRemainingServers(action, server -> storageIds.contains(server.getStorageId()));
         }
-        scope.proposeEdit(
-                Edit.newBuilder()
-                        .setSetDecommission(SetDecommission.newBuilder()
-                                .setName(server.getName())
-                                .setDecommissionId(decommissionId)),
-                callback);
+        var collector = new ResponseCollector(servers.size(), callback);
+        for (ChunkServerRecord server : servers) {
+            scope.proposeEdit(
+                    Edit.newBuilder()
+                            .setSetDecommission(SetDecommission.newBuilder()
+                                    .setName(server.getName())
+                                    .setDecommissionId(decommissionId)),
+                    collector::addResponse);
+        }
     }
 
     private void startMaintenance(Maintenance request, Consumer<MetadataResponse> callback) throws LeaseFsException {
@@ -193,7 +206,8 @@ public final class AdminCommands {
         if (scope.state().getChunkServers().getMaintenance().getId() == 0) {
             checkUsableServers(
                     "a maintenance of " + domain,
-                    server -> server.getFailureDomain().equals(domain));
+                    server ->
+                            FailureDomain.containsPath(domain, server.getHello().getFailureDomain()));
         }
         scope.proposeEdit(
                 Edit.newBuilder()

@@ -1,6 +1,7 @@
 package io.leasefs.metadata.storage;
 
 import io.leasefs.metadata.placement.ReplicaPlacer;
+import io.leasefs.metadata.placement.Topology;
 import io.leasefs.metadata.report.ServerDirectory;
 import io.leasefs.metadata.report.ServerState;
 import io.leasefs.protocol.Protocols;
@@ -39,20 +40,20 @@ final class PipelineAllocator {
             throw createShortageError();
         }
         Pipeline.Builder pipeline = Pipeline.newBuilder();
-        List<ServerState> members = placer.placePipeline(request, this::findFailureDomain, wallClockMillis, random);
-        String headDomain = members.getFirst().getFailureDomain();
-        pipeline.setIsInOneDomain(
-                members.stream().allMatch(member -> member.getFailureDomain().equals(headDomain)));
+        List<ServerState> members = placer.placePipeline(request, wallClockMillis, random);
+        Topology topology = directory.getTopology();
+        pipeline.setIsInOneDomain(topology.isInOneZone(members));
+        if (topology.canOmitZone()) {
+            members.stream()
+                    .map(member -> topology.getZone(member.getFailureDomain()).toString())
+                    .distinct()
+                    .forEach(pipeline::addZones);
+        }
         for (ServerState member : members) {
             member.recordAssignment();
             pipeline.addMembers(member.getHello().getEndpoint());
         }
         return pipeline.build();
-    }
-
-    private String findFailureDomain(long storageId) {
-        ServerState server = directory.findServer(storageId);
-        return server == null ? "" : server.getFailureDomain();
     }
 
     private LeaseFsException createShortageError() {

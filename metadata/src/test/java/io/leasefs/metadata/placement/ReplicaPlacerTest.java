@@ -1,5 +1,7 @@
 package io.leasefs.metadata.placement;
 
+import static io.leasefs.metadata.placement.FakeServer.createPlacer;
+import static io.leasefs.metadata.placement.FakeServer.createServers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.protocol.wire.AllocatePipeline;
@@ -10,8 +12,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,18 +24,18 @@ class ReplicaPlacerTest {
     @ParameterizedTest
     @ValueSource(ints = {3, 6, 2500})
     void spreadsPipelineOverThreeDomains(int serverCount) {
-        List<Server> servers = createServers(serverCount, index -> "rack-" + index % 3);
+        List<FakeServer> servers = createServers(serverCount, index -> "rack-" + index % 3);
 
         for (int attempt = 0; attempt < 200; attempt++) {
             assertThat(placePipeline(servers, AllocatePipeline.newBuilder()))
-                    .extracting(Server::getFailureDomain)
+                    .extracting(FakeServer::getFailureDomain)
                     .doesNotHaveDuplicates();
         }
     }
 
     @Test
     void usesPreferredServersThatAreKnownAndNotSuspects() {
-        List<Server> servers = createServers(60, index -> "rack-" + index % 10);
+        List<FakeServer> servers = createServers(60, index -> "rack-" + index % 10);
         var request = AllocatePipeline.newBuilder().addAllPreferredStorageIds(List.of(7L, 8L, 9L));
 
         assertThat(placePipeline(servers, request)).isEqualTo(servers.subList(6, 9));
@@ -49,7 +49,7 @@ class ReplicaPlacerTest {
     @ParameterizedTest
     @CsvSource({"6, 1, 0", "3, 1, 1", "3, 2, 0"})
     void avoidsDomainOfSilentServers(int domainCount, int silentCount, int expectedMemberCount) {
-        List<Server> servers = createServers(24, index -> "rack-" + index % domainCount);
+        List<FakeServer> servers = createServers(24, index -> "rack-" + index % domainCount);
         List<Long> silentIds = List.of(1L, 1L + domainCount).subList(0, silentCount);
 
         for (int attempt = 0; attempt < 200; attempt++) {
@@ -61,11 +61,11 @@ class ReplicaPlacerTest {
 
     @Test
     void findsSmallDomainsBesideLargeOne() {
-        List<Server> servers = createServers(2500, index -> index < 2 ? "small-" + index : "large");
+        List<FakeServer> servers = createServers(2500, index -> index < 2 ? "small-" + index : "large");
 
         for (int attempt = 0; attempt < 200; attempt++) {
             assertThat(placePipeline(servers, AllocatePipeline.newBuilder()))
-                    .extracting(Server::getFailureDomain)
+                    .extracting(FakeServer::getFailureDomain)
                     .doesNotHaveDuplicates();
         }
     }
@@ -73,11 +73,11 @@ class ReplicaPlacerTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 6})
     void makesConsecutivePipelinesDisjoint(int domainCount) {
-        List<Server> servers = createServers(6, index -> "rack-" + index % domainCount);
-        List<Server> previous = placePipeline(servers, AllocatePipeline.newBuilder());
+        List<FakeServer> servers = createServers(6, index -> "rack-" + index % domainCount);
+        List<FakeServer> previous = placePipeline(servers, AllocatePipeline.newBuilder());
 
         for (int attempt = 0; attempt < 200; attempt++) {
-            List<Server> next =
+            List<FakeServer> next =
                     placePipeline(servers, AllocatePipeline.newBuilder().addOpenPipelines(encodePipeline(previous)));
             assertThat(next).doesNotContainAnyElementsOf(previous);
             previous = next;
@@ -87,23 +87,23 @@ class ReplicaPlacerTest {
     @ParameterizedTest
     @ValueSource(ints = {60, 2500})
     void consecutivePipelinesShareNoDomain(int serverCount) {
-        List<Server> servers = createServers(serverCount, index -> "rack-" + index % 10);
-        List<Server> previous = placePipeline(servers, AllocatePipeline.newBuilder());
+        List<FakeServer> servers = createServers(serverCount, index -> "rack-" + index % 10);
+        List<FakeServer> previous = placePipeline(servers, AllocatePipeline.newBuilder());
 
         for (int attempt = 0; attempt < 200; attempt++) {
-            List<Server> next =
+            List<FakeServer> next =
                     placePipeline(servers, AllocatePipeline.newBuilder().addOpenPipelines(encodePipeline(previous)));
             assertThat(next)
-                    .extracting(Server::getFailureDomain)
+                    .extracting(FakeServer::getFailureDomain)
                     .doesNotContainAnyElementsOf(
-                            previous.stream().map(Server::getFailureDomain).toList());
+                            previous.stream().map(FakeServer::getFailureDomain).toList());
             previous = next;
         }
     }
 
     @Test
     void leavesNoServerInAllPipelines() {
-        List<Server> servers = createServers(5, index -> "rack-" + index);
+        List<FakeServer> servers = createServers(5, index -> "rack-" + index);
         var request = AllocatePipeline.newBuilder()
                 .addOpenPipelines(encodePipeline(servers.subList(0, 3)))
                 .addOpenPipelines(encodePipeline(servers.subList(2, 5)));
@@ -115,7 +115,7 @@ class ReplicaPlacerTest {
 
     @Test
     void usesSuspectsOnlyIfOthersAreTooFew() {
-        List<Server> servers = createServers(4, index -> "rack-" + index / 2);
+        List<FakeServer> servers = createServers(4, index -> "rack-" + index / 2);
         var request = AllocatePipeline.newBuilder().addSuspectStorageIds(1);
 
         assertThat(placePipeline(servers, request)).doesNotContain(servers.getFirst());
@@ -126,7 +126,7 @@ class ReplicaPlacerTest {
 
     @Test
     void assignsLessToFullServerAndEvensOutTheRest() {
-        List<Server> servers = createServers(200, index -> "rack-" + index % 20);
+        List<FakeServer> servers = createServers(200, index -> "rack-" + index % 20);
         servers.getFirst().availableFraction = 0.01;
 
         for (int attempt = 0; attempt < 4000; attempt++) {
@@ -139,7 +139,7 @@ class ReplicaPlacerTest {
 
     @Test
     void avoidsSlowServerUnlessItsDomainIsNeededAndHungServerAlways() {
-        List<Server> servers = createServers(4, index -> "rack-" + index % 3);
+        List<FakeServer> servers = createServers(4, index -> "rack-" + index % 3);
         ServerUsage slowUsage = ServerUsage.newBuilder().setIsSlow(true).build();
         servers.get(0).usage = slowUsage;
         servers.get(1).usage = slowUsage;
@@ -149,14 +149,13 @@ class ReplicaPlacerTest {
         servers.get(1).usage = slowUsage.toBuilder().setIsHung(true).build();
         assertThat(placePipeline(servers, AllocatePipeline.newBuilder().addSuspectStorageIds(1)))
                 .doesNotContain(servers.get(1));
-        assertThat(new ReplicaPlacer<>(servers)
-                        .placeCopy(List.of(), servers.get(1)::equals, _ -> false, _ -> false, random))
+        assertThat(createPlacer(servers).placeCopy(List.of(), servers.get(1)::equals, _ -> false, _ -> false, random))
                 .isNull();
     }
 
     @Test
     void assignsLessToServersWithMoreBytesMoreLatencyOrLessUptime() {
-        List<Server> servers = createServers(200, index -> "rack-" + index % 20);
+        List<FakeServer> servers = createServers(200, index -> "rack-" + index % 20);
         servers.get(0).usage =
                 ServerUsage.newBuilder().setWriteBytesPerSecond(40_000_000).build();
         servers.get(1).usage =
@@ -174,14 +173,14 @@ class ReplicaPlacerTest {
 
     @Test
     void reusesFewConnectionsEvenAfterLossOfDomain() {
-        List<Server> servers = createServers(200, index -> "rack-" + index % 20);
-        Set<List<Server>> links = collectLinks(servers, 4000);
+        List<FakeServer> servers = createServers(200, index -> "rack-" + index % 20);
+        Set<List<FakeServer>> links = collectLinks(servers, 4000);
         assertThat(links).hasSizeLessThan(8 * servers.size());
 
-        List<Server> survivors = servers.stream()
+        List<FakeServer> survivors = servers.stream()
                 .filter(server -> !server.domain.equals("rack-0"))
                 .toList();
-        Set<List<Server>> laterLinks = collectLinks(survivors, 300);
+        Set<List<FakeServer>> laterLinks = collectLinks(survivors, 300);
 
         laterLinks.removeAll(links);
         assertThat(laterLinks).hasSizeLessThan(100);
@@ -189,8 +188,8 @@ class ReplicaPlacerTest {
 
     @Test
     void spreadsEachServersChunksOverTheClusterWithinADay() {
-        List<Server> servers = createServers(200, index -> "rack-" + index % 20);
-        Set<List<Server>> links = new HashSet<>();
+        List<FakeServer> servers = createServers(200, index -> "rack-" + index % 20);
+        Set<List<FakeServer>> links = new HashSet<>();
 
         for (int minute = 0; minute < 24 * 60; minute++) {
             wallClockMillis = minute * 60_000L;
@@ -203,12 +202,12 @@ class ReplicaPlacerTest {
     }
 
     /** Places pipelines, and returns their pairs of consecutive members. */
-    private Set<List<Server>> collectLinks(List<Server> servers, int pipelineCount) {
-        var placer = new ReplicaPlacer<>(servers);
-        Set<List<Server>> links = new HashSet<>();
+    private Set<List<FakeServer>> collectLinks(List<FakeServer> servers, int pipelineCount) {
+        var placer = createPlacer(servers);
+        Set<List<FakeServer>> links = new HashSet<>();
         for (int attempt = 0; attempt < pipelineCount; attempt++) {
-            List<Server> members =
-                    placer.placePipeline(AllocatePipeline.getDefaultInstance(), _ -> "", wallClockMillis, random);
+            List<FakeServer> members =
+                    placer.placePipeline(AllocatePipeline.getDefaultInstance(), wallClockMillis, random);
             members.forEach(server -> server.writeLoad++);
             links.addAll(List.of(members.subList(0, 2), members.subList(1, 3)));
         }
@@ -217,9 +216,9 @@ class ReplicaPlacerTest {
 
     @Test
     void copyPrefersNewDomainToFreeServerAndAvoidsSuspects() {
-        List<Server> servers = createServers(6, index -> "rack-" + index % 3);
-        var placer = new ReplicaPlacer<>(servers);
-        List<Server> holders = servers.subList(0, 2);
+        List<FakeServer> servers = createServers(6, index -> "rack-" + index % 3);
+        var placer = createPlacer(servers);
+        List<FakeServer> holders = servers.subList(0, 2);
 
         assertThat(placer.placeCopy(holders, _ -> true, servers.get(2)::equals, servers.get(5)::equals, random))
                 .isSameAs(servers.get(5));
@@ -229,67 +228,91 @@ class ReplicaPlacerTest {
 
     @Test
     void surplusLeavesCrowdedDomainFromFullestServer() {
-        List<Server> servers = createServers(4, index -> "rack-" + index % 3);
+        List<FakeServer> servers = createServers(4, index -> "rack-" + index % 3);
         servers.get(1).availableFraction = 0.1;
         servers.get(3).availableFraction = 0.5;
 
-        assertThat(ReplicaPlacer.selectSurplusHolder(servers, null)).isSameAs(servers.get(3));
+        assertThat(createPlacer(servers).selectSurplusHolder(servers, null)).isSameAs(servers.get(3));
     }
 
-    private List<Server> placePipeline(List<Server> servers, AllocatePipeline.Builder request) {
-        return new ReplicaPlacer<>(servers)
-                .placePipeline(
-                        request.build(), storageId -> servers.get((int) storageId - 1).domain, wallClockMillis, random);
+    @ParameterizedTest
+    @CsvSource({"9, 3, 3", "60, 3, 3", "60, 5, 3", "8, 2, 2", "60, 2, 2"})
+    void spreadsPipelineOverZonesAndRacks(int serverCount, int zoneCount, int expectedZoneCount) {
+        List<FakeServer> servers = createServers(serverCount, index -> index % zoneCount + "/" + index / zoneCount % 4);
+
+        for (int attempt = 0; attempt < 200; attempt++) {
+            List<FakeServer> members = placePipeline(servers, AllocatePipeline.newBuilder());
+            assertThat(members).extracting(FakeServer::getFailureDomain).doesNotHaveDuplicates();
+            assertThat(members.stream().map(FakeServer::getZone).distinct()).hasSize(expectedZoneCount);
+        }
     }
 
-    private static Pipeline encodePipeline(List<Server> members) {
+    @Test
+    void omitsZoneUnlessOnlyOneWouldRemain() {
+        List<FakeServer> threeZones = createServers(9, index -> index % 3 + "/rack");
+        List<FakeServer> twoZones = createServers(8, index -> index % 2 + "/" + index);
+        var request = AllocatePipeline.newBuilder().setOmittedZone("0");
+
+        for (int attempt = 0; attempt < 200; attempt++) {
+            assertThat(placePipeline(threeZones, request))
+                    .extracting(FakeServer::getZone)
+                    .containsOnly("1", "2");
+            assertThat(placePipeline(twoZones, request))
+                    .extracting(FakeServer::getZone)
+                    .containsOnly("0", "1");
+        }
+    }
+
+    @Test
+    void leavesSecondZoneOnlyIfTwoOfItsRacksAreSilent() {
+        List<FakeServer> servers = createServers(12, index -> index % 2 + "/" + index);
+        var request = AllocatePipeline.newBuilder().addSilentStorageIds(1);
+
+        assertThat(placePipeline(servers, request))
+                .extracting(FakeServer::getZone)
+                .containsOnly("0", "1");
+        assertThat(placePipeline(servers, request.addSilentStorageIds(3)))
+                .extracting(FakeServer::getZone)
+                .containsOnly("1");
+    }
+
+    @Test
+    void givesSmallThirdZoneOnlyItsShare() {
+        List<FakeServer> servers = createServers(62, index -> (index < 2 ? "small" : index % 2) + "/" + index);
+
+        collectLinks(servers, 2000);
+
+        assertThat(servers).allMatch(server -> server.writeLoad < 1.5 * 6000 / 62);
+    }
+
+    @Test
+    void copiesToOtherZoneAndDeletesFromCrowdedOne() {
+        List<FakeServer> servers = createServers(60, index -> (index < 58 ? "large/" : "small/") + index);
+        ReplicaPlacer<FakeServer> placer = createPlacer(servers);
+        servers.getLast().availableFraction = 0.1;
+
+        for (int holderCount : List.of(2, 3)) {
+            assertThat(placer.placeCopy(servers.subList(0, holderCount), _ -> true, _ -> false, _ -> true, random))
+                    .isIn(servers.subList(58, 60));
+        }
+        assertThat(placer.placeCopy(
+                        servers.subList(0, 3), servers.subList(0, 58)::contains, _ -> false, _ -> false, random))
+                .isNull();
+        List<FakeServer> holders = List.of(servers.get(0), servers.get(1), servers.getLast());
+        assertThat(placer.allowsMove(holders, servers.getLast(), servers.get(2)))
+                .isFalse();
+        assertThat(placer.allowsMove(holders, servers.getLast(), servers.get(58)))
+                .isTrue();
+    }
+
+    private List<FakeServer> placePipeline(List<FakeServer> servers, AllocatePipeline.Builder request) {
+        return createPlacer(servers).placePipeline(request.build(), wallClockMillis, random);
+    }
+
+    private static Pipeline encodePipeline(List<FakeServer> members) {
         Pipeline.Builder pipeline = Pipeline.newBuilder();
         members.forEach(
                 member -> pipeline.addMembers(ServerEndpoint.newBuilder().setStorageId(member.storageId)));
         return pipeline.build();
-    }
-
-    private static List<Server> createServers(int serverCount, IntFunction<String> domainFunction) {
-        return IntStream.range(0, serverCount)
-                .mapToObj(index -> new Server(index + 1, domainFunction.apply(index)))
-                .toList();
-    }
-
-    private static final class Server implements PlacementCandidate {
-        final long storageId;
-        final String domain;
-        int writeLoad;
-        ServerUsage usage = ServerUsage.getDefaultInstance();
-        double availableFraction = 1;
-
-        Server(long storageId, String domain) {
-            this.storageId = storageId;
-            this.domain = domain;
-        }
-
-        @Override
-        public long getStorageId() {
-            return storageId;
-        }
-
-        @Override
-        public String getFailureDomain() {
-            return domain;
-        }
-
-        @Override
-        public double getWriteLoad() {
-            return WriteLoads.computeLoad(usage, writeLoad);
-        }
-
-        @Override
-        public ServerUsage getUsage() {
-            return usage;
-        }
-
-        @Override
-        public double getAvailableFraction() {
-            return availableFraction;
-        }
     }
 }

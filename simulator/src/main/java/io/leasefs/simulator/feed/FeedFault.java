@@ -15,6 +15,8 @@ enum FeedFault {
     SERVER_KILLED,
     SERVER_PAUSED,
     RACK_CUT_OFF,
+    /** A zone is cut off, and the leader is paused until another is elected. */
+    ZONE_CUT_OFF,
     SLOW_DISK,
     TWO_SLOW_DISKS,
     HUNG_DISK,
@@ -55,6 +57,12 @@ enum FeedFault {
                 servers.stream()
                         .filter(other -> other.getFailureDomain().equals(server.getFailureDomain()))
                         .forEach(cluster::isolateNode);
+            case ZONE_CUT_OFF -> {
+                servers.stream()
+                        .filter(other -> other.getZone().equals(server.getZone()))
+                        .forEach(cluster::isolateNode);
+                pauseLeader(cluster);
+            }
             case SLOW_DISK, TWO_SLOW_DISKS ->
                 Stream.concat(Stream.of(server), servers.stream())
                         .distinct()

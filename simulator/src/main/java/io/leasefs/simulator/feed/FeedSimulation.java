@@ -50,6 +50,7 @@ final class FeedSimulation {
      */
     record Options(
             int serverCount,
+            int zoneCount,
             double loadFactor,
             boolean hasVirtualMachines,
             boolean isBurst,
@@ -96,6 +97,7 @@ final class FeedSimulation {
                 ClusterOptions.DEFAULT
                         .withServerCounts(3, options.serverCount)
                         .withLayout(1, 6)
+                        .withZoneCount(options.zoneCount)
                         .withSettings(settings, ClusterOptions.DEFAULT.chunkServerSettings()));
         scheduler = cluster.getScheduler();
     }

@@ -22,6 +22,9 @@ public final class FeedSimulationCommand implements Runnable {
     @Option(names = "--servers", paramLabel = "COUNT", description = "The chunk servers, in six failure domains.")
     private int serverCount = 24;
 
+    @Option(names = "--zones", paramLabel = "COUNT", description = "The zones that contain those domains.")
+    private int zoneCount;
+
     @Option(names = "--load", paramLabel = "FACTOR", description = "The feeds, as a multiple of 3.6 per server.")
     private double loadFactor = 1;
 
@@ -58,8 +61,8 @@ public final class FeedSimulationCommand implements Runnable {
         System.out.printf(
                 "%-24s %7s %7s %9s %8s %8s %14s %13s%n",
                 "fault", "p50 ms", "p99 ms", "p99.9 ms", "max ms", "copies", "chunks/feed/h", "calls/feed/h");
-        var options =
-                new FeedSimulation.Options(serverCount, loadFactor, hasVirtualMachines, isBurst, hasOnlyFastestFeed);
+        var options = new FeedSimulation.Options(
+                serverCount, zoneCount, loadFactor, hasVirtualMachines, isBurst, hasOnlyFastestFeed);
         for (FeedFault fault : faults) {
             var total = new FeedSimulation.Result();
             LongStream.rangeClosed(1, Math.max(1, seedCount))

@@ -10,12 +10,14 @@ import java.time.Duration;
  *
  * @param diskCount the disks of each chunk server
  * @param failureDomainCount chunk servers are assigned to this many failure domains in turn
+ * @param zoneCount those domains and the metadata servers are assigned to this many zones in turn, or to none
  */
 public record ClusterOptions(
         int metadataServerCount,
         int chunkServerCount,
         int diskCount,
         int failureDomainCount,
+        int zoneCount,
         MetadataSettings metadataSettings,
         ChunkServerSettings chunkServerSettings,
         StoreType storeType) {
@@ -26,6 +28,7 @@ public record ClusterOptions(
             6,
             1,
             6,
+            0,
             new MetadataSettings(64 << 10, Duration.ofSeconds(10), Duration.ofSeconds(30), Duration.ofSeconds(120)),
             ChunkServerSettings.DEFAULT,
             StoreType.LOG);
@@ -36,6 +39,7 @@ public record ClusterOptions(
                 chunkServerCount,
                 diskCount,
                 chunkServerCount,
+                zoneCount,
                 metadataSettings,
                 chunkServerSettings,
                 storeType);
@@ -47,9 +51,33 @@ public record ClusterOptions(
                 chunkServerCount,
                 diskCount,
                 failureDomainCount,
+                zoneCount,
                 metadataSettings,
                 chunkServerSettings,
                 storeType);
+    }
+
+    public ClusterOptions withZoneCount(int count) {
+        return new ClusterOptions(
+                metadataServerCount,
+                chunkServerCount,
+                diskCount,
+                failureDomainCount,
+                count,
+                metadataSettings,
+                chunkServerSettings,
+                storeType);
+    }
+
+    /** Returns the {@code failure.domain} of the chunk server at {@code index}. */
+    String getFailureDomain(int index) {
+        int rackIndex = index % failureDomainCount;
+        return (zoneCount == 0 ? "" : getZone(rackIndex) + "/") + "rack-" + (rackIndex + 1);
+    }
+
+    /** Returns the zone of the rack or the metadata server at {@code index}. */
+    String getZone(int index) {
+        return "zone-" + (index % zoneCount + 1);
     }
 
     public ClusterOptions withSettings(MetadataSettings metadataSettings, ChunkServerSettings chunkServerSettings) {
@@ -58,6 +86,7 @@ public record ClusterOptions(
                 chunkServerCount,
                 diskCount,
                 failureDomainCount,
+                zoneCount,
                 metadataSettings,
                 chunkServerSettings,
                 storeType);
@@ -69,6 +98,7 @@ public record ClusterOptions(
                 chunkServerCount,
                 diskCount,
                 failureDomainCount,
+                zoneCount,
                 metadataSettings,
                 chunkServerSettings,
                 storeType);

@@ -5,6 +5,7 @@ import io.leasefs.chunkserver.ChunkServerConfig;
 import io.leasefs.chunkserver.ChunkServerSettings;
 import io.leasefs.chunkserver.replica.DiscardListener;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.FailureDomain;
 import io.leasefs.protocol.report.SliceReader;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.ReplicaReport;
@@ -63,6 +64,11 @@ public final class SimulatedChunkServer extends SimulatedNode {
     /** Returns the storage id with which the server last started, or 0. */
     public long getStorageId() {
         return storageId;
+    }
+
+    /** Returns the outermost level of the failure domain. */
+    public String getZone() {
+        return FailureDomain.parse(getFailureDomain()).getAncestor(1).toString();
     }
 
     public String getFailureDomain() {

@@ -10,6 +10,7 @@ import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.FailureDomain;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
@@ -73,7 +74,7 @@ public class SimulatedServers {
             addNode(metadataServers, new SimulatedMetadataServer(member, options.metadataSettings()));
         }
         for (int index = 0; index < options.chunkServerCount(); index++) {
-            addChunkServer("rack-" + (index % options.failureDomainCount() + 1));
+            addChunkServer(options.getFailureDomain(index));
         }
         network.observeSends(this::observeSend);
     }
@@ -106,6 +107,28 @@ public class SimulatedServers {
     public List<SimulatedNode> getServers() {
         return Streams.<SimulatedNode>concat(metadataServers.stream(), chunkServers.stream())
                 .toList();
+    }
+
+    /** Returns the metadata servers and the chunk servers in the failure domain {@code path}, at any level. */
+    public List<SimulatedNode> listServersInDomain(String path) {
+        return getServers().stream()
+                .filter(node -> node instanceof SimulatedChunkServer server
+                        ? FailureDomain.containsPath(path, server.getFailureDomain())
+                        : options.zoneCount() > 0
+                                && options.getZone(metadataServers.indexOf(node))
+                                        .equals(path))
+                .toList();
+    }
+
+    /** Cuts the servers of the failure domain {@code path} off from all other hosts, but not from each other. */
+    public SimulatedNetwork.Partition isolateDomain(String path) {
+        List<SimulatedHost> hosts =
+                listServersInDomain(path).stream().map(SimulatedNode::getHost).toList();
+        return network.partitionHosts(
+                hosts,
+                network.getHosts().stream()
+                        .filter(host -> !hosts.contains(host))
+                        .toList());
     }
 
     /** Returns the servers and the clients. */

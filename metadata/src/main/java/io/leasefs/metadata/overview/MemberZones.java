@@ -1,0 +1,42 @@
+package io.leasefs.metadata.overview;
+
+import static io.leasefs.metadata.alert.Alerts.createAlert;
+
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
+import io.leasefs.protocol.FailureDomain;
+import io.leasefs.protocol.wire.Alert;
+import io.leasefs.protocol.wire.ClusterStatus;
+import io.leasefs.protocol.wire.MetadataServerStatus;
+import java.util.List;
+import java.util.Optional;
+
+/** Checks that the metadata servers of a cluster with several zones keep a majority without any one of them. */
+final class MemberZones {
+    private MemberZones() {}
+
+    /** A member that does not answer, or has no {@code failure.domain}, counts for no zone. */
+    static Optional<Alert> findAlert(ClusterStatus leader, List<MetadataServerStatus> members) {
+        List<FailureDomain> racks = leader.getStorage().getServersList().stream()
+                .map(server -> FailureDomain.parse(server.getFailureDomain()))
+                .toList();
+        FailureDomain root = FailureDomain.findCommonAncestor(racks);
+        List<String> addresses = leader.getServer().getMemberAddressesList();
+        Multiset<FailureDomain> zones = LinkedHashMultiset.create();
+        for (MetadataServerStatus member : members) {
+            FailureDomain domain = FailureDomain.parse(member.getFailureDomain());
+            if (addresses.contains(member.getAddress()) && !domain.contains(root)) {
+                zones.add(domain.getAncestor(root.getDepth() + 1));
+            }
+        }
+        return zones.entrySet().stream()
+                .filter(zone -> 2 * zone.getCount() >= addresses.size()
+                        && racks.stream().distinct().count() > 1)
+                .findFirst()
+                .map(zone -> createAlert(
+                        "metadata_majority_in_one_zone",
+                        "Zone %s holds %d of the %d metadata servers, so there is no leader while it is cut off."
+                                .formatted(zone.getElement(), zone.getCount(), addresses.size()),
+                        "Spread the metadata servers over three zones with `leasefs admin set-members`."));
+    }
+}
