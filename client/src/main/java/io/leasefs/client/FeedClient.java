@@ -2,6 +2,7 @@ package io.leasefs.client;
 
 import io.leasefs.client.write.AsyncWriter;
 import io.leasefs.protocol.FeedAlerts;
+import io.leasefs.protocol.NumberedNames;
 import io.leasefs.protocol.wire.ClaimFeed;
 import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.EditRequest;
@@ -10,9 +11,9 @@ import io.leasefs.protocol.wire.FeedEdit;
 import io.leasefs.protocol.wire.FeedOwner;
 import io.leasefs.protocol.wire.FeedReport;
 import io.leasefs.protocol.wire.FeedResult;
-import io.leasefs.protocol.wire.InodeStatus;
+import io.leasefs.protocol.wire.FindNextNameIndex;
 import io.leasefs.protocol.wire.MetadataRequest;
-import java.util.Optional;
+import io.leasefs.protocol.wire.MetadataResponse;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -65,11 +66,13 @@ public final class FeedClient {
                                 .setFeedOwner(owner)));
     }
 
-    /** Returns nothing after any failure. It asks no chunk server, and needs no particular permission. */
-    public CompletableFuture<Optional<InodeStatus>> findInode(String path) {
+    /** Returns the index after the highest one in use among the {@link NumberedNames} of {@code path}. It needs no particular permission. */
+    public CompletableFuture<Integer> findNextNameIndex(String path, String suffix) {
         return client.getMetadata()
-                .callLeader(MetadataRequest.newBuilder().setStatPath(path))
-                .handle((response, error) -> error == null ? Optional.of(response.getStatus()) : Optional.empty());
+                .callLeader(MetadataRequest.newBuilder()
+                        .setFindNextNameIndex(
+                                FindNextNameIndex.newBuilder().setPath(path).setSuffix(suffix)))
+                .thenApply(MetadataResponse::getNextNameIndex);
     }
 
     /** Fences the writer of one file, and does not wait for the recovery. */

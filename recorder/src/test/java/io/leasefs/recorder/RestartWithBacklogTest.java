@@ -7,8 +7,9 @@ import static io.leasefs.testkit.Clips.MPEG_TS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.leasefs.client.CreateOptions;
+import io.leasefs.client.write.AsyncWriter;
 import io.leasefs.testkit.Clips;
-import io.leasefs.testkit.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -124,7 +126,6 @@ class RestartWithBacklogTest extends SimulatedRecorder {
     }
 
     @Test
-    @ExpectedFailure("the names of the files do not sort in input order")
     void keepsOrderOfMp4FilesThroughCrashesStopsAndDelayedUploads() throws Exception {
         recordThroughShortOutages(ABSOLUTE_MP4);
     }
@@ -133,6 +134,41 @@ class RestartWithBacklogTest extends SimulatedRecorder {
     @ValueSource(strings = {MPEG_TS, FRAGMENTED_MP4 + " -frag_duration 200000", MATROSKA})
     void keepsEachFrameOnceThroughCrashesStopsAndDelayedUploads(String format) throws Exception {
         recordThroughShortOutages(format);
+    }
+
+    /** The names before {@code lastName} are unused, as after the deletion of empty or expired files. */
+    @ParameterizedTest
+    @CsvSource({
+        "/0000_050, /0000_051",
+        "/0000_050.unparsed, /0000_051",
+        "/0000_999, /0000_999_0001000",
+        "/0000_999_0001000, /0000_999_0001001"
+    })
+    void continuesAfterHighestNameOfPeriod(String lastName, String expectedName) throws Exception {
+        host.node.crashProcess();
+        cluster.waitForResult(reader.getAsyncClient()
+                .createFile(lastName, CreateOptions.DEFAULT)
+                .thenCompose(AsyncWriter::close));
+        restartRecorder();
+        addBytes(ByteBuffer.wrap(Clips.encodeClip(2, H264_AND_AAC + MATROSKA)));
+        finishRecording();
+
+        assertThat(listPaths()).containsExactly(lastName, expectedName);
+    }
+
+    @Test
+    void namesUnparsedInputAfterRecordingsOfEarlierProcess() throws Exception {
+        host.node.crashProcess();
+        cluster.waitForResult(reader.getAsyncClient()
+                .createFile("/0000_050", CreateOptions.DEFAULT)
+                .thenCompose(AsyncWriter::close));
+        restartRecorder();
+        addBytes(generateBytes(0, 5000));
+        addBytes(ByteBuffer.wrap(Clips.encodeClip(2, H264_AND_AAC + MATROSKA)));
+        finishRecording();
+
+        assertThat(listPaths()).hasSize(3).first().isEqualTo("/0000_050");
+        assertThat(listPaths().get(1)).endsWith(".unparsed");
     }
 
     /** The cluster is unreachable in a third of the steps. */

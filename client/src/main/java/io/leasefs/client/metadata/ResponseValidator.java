@@ -34,6 +34,7 @@ final class ResponseValidator {
                 response.hasStatus() && isValidOffset(response.getStatus().getLength());
             case LIST -> response.hasListing() && isValidPage(request, response.getListing());
             case LIST_REFUSED_CREATIONS -> response.hasRefusedCreationPage();
+            case FIND_NEXT_NAME_INDEX -> response.hasNextNameIndex() && response.getNextNameIndex() >= 0;
             case LIST_CHUNKS -> isValidChunkList(response.getChunkList());
             case LIST_TRASH ->
                 response.hasTrashPage()

@@ -41,6 +41,8 @@ public final class AccessPolicy {
             case CLOSE_SESSION_ID -> List.of(new ToSession(request.getCloseSessionId()));
             case EDIT -> listEditAccess(request.getEdit());
             case STAT_PATH -> List.of(new ToPathStatus(request.getStatPath()));
+            case FIND_NEXT_NAME_INDEX ->
+                List.of(new ToPathStatus(request.getFindNextNameIndex().getPath()));
             case STAT_ENTRY ->
                 List.of(new ToDirectoryStatus(request.getStatEntry().getDirectoryId()));
             case LIST ->

@@ -15,11 +15,13 @@ import io.leasefs.metadata.storage.StorageManager;
 import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.protocol.ChunkVersion;
 import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.NumberedNames;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.AddChunk;
 import io.leasefs.protocol.wire.ChunkList;
 import io.leasefs.protocol.wire.DirectoryPage;
 import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.FindNextNameIndex;
 import io.leasefs.protocol.wire.InodeStatus;
 import io.leasefs.protocol.wire.ListChunks;
 import io.leasefs.protocol.wire.ListDirectory;
@@ -31,6 +33,7 @@ import io.leasefs.protocol.wire.ServerEndpoint;
 import io.leasefs.protocol.wire.StatEntry;
 import io.leasefs.protocol.wire.TokenPage;
 import io.leasefs.protocol.wire.TokenRecord;
+import it.unimi.dsi.fastutil.longs.LongIterator;
 import java.util.Iterator;
 
 /** Answers reads from the applied state, each in bounded time. The caller has passed a read barrier. */
@@ -41,6 +44,9 @@ final class NamespaceReader {
 
     /** A page with health ends once it has examined this many chunks. */
     private static final int MAX_HEALTH_CHUNKS = 20_000;
+
+    /** Exceeds one file per second in a period of a day. */
+    private static final int MAX_NUMBERED_NAME_COUNT = 100_000;
 
     private final MetadataState state;
     private final Namespace namespace;
@@ -90,6 +96,26 @@ final class NamespaceReader {
             examinedChunkCount += entry.getHealth().getChunkCount();
         }
         return page.setIsDirectory(true).setHasMore(children.hasNext()).build();
+    }
+
+    int findNextNameIndex(FindNextNameIndex request) throws LeaseFsException {
+        FilePath path = FilePath.parse(request.getPath());
+        if (path.isRoot()
+                || !(namespace.findPath(path.getPrefix(path.names().size() - 1)) instanceof DirectoryInode directory)) {
+            return 0;
+        }
+        var names = NumberedNames.splitPath(path.getName(), request.getSuffix());
+        int lastIndex = namespace.findChild(directory, names.formatName(0)) == null ? -1 : 0;
+        String prefix = names.stem() + "_";
+        LongIterator childIds = directory.iterateChildIdsAfter(prefix);
+        for (int count = 0; count < MAX_NUMBERED_NAME_COUNT && childIds.hasNext(); count++) {
+            String name = namespace.getInode(childIds.nextLong()).name();
+            if (!name.startsWith(prefix)) {
+                break;
+            }
+            lastIndex = Math.max(lastIndex, names.parseIndex(name));
+        }
+        return lastIndex + 1;
     }
 
     ChunkList listChunks(ListChunks request) throws LeaseFsException {

@@ -102,6 +102,11 @@ final class RequestHandler {
                         caller,
                         response -> response.setRefusedCreationPage(
                                 reader.listRefusedCreations(request.getListRefusedCreations())));
+            case FIND_NEXT_NAME_INDEX ->
+                answerRead(
+                        caller,
+                        response ->
+                                response.setNextNameIndex(reader.findNextNameIndex(request.getFindNextNameIndex())));
             case LIST_CHUNKS ->
                 answerRead(caller, response -> response.setChunkList(reader.listChunks(request.getListChunks())));
             case LIST_TRASH ->

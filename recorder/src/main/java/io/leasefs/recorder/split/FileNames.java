@@ -2,7 +2,7 @@ package io.leasefs.recorder.split;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.base.Strings;
+import io.leasefs.protocol.NumberedNames;
 import io.leasefs.protocol.config.Units;
 import java.time.Duration;
 import java.time.Instant;
@@ -88,12 +88,7 @@ public record FileNames(String pattern, long segmentMillis) {
     /** The later files of a period have their {@code index} before the extension, so that names sort in order. */
     public String formatPath(long periodMillis, int index) {
         String path = isSeries() ? expandPattern(Instant.ofEpochMilli(periodMillis)) : pattern;
-        if (index == 0) {
-            return path;
-        }
-        int extensionIndex = path.lastIndexOf('.') > path.lastIndexOf('/') + 1 ? path.lastIndexOf('.') : path.length();
-        return path.substring(0, extensionIndex) + "_" + Strings.padStart(Integer.toString(index), 3, '0')
-                + path.substring(extensionIndex);
+        return NumberedNames.splitPath(path, "").formatName(index);
     }
 
     private Optional<String> findExtension() {

@@ -55,7 +55,6 @@ public final class ClaimedFeed implements Destination {
     private final boolean isDrain;
     private Mode mode;
     private @Nullable IndexedFile lastRecording;
-    private @Nullable IndexedFile lastUnparsedFile;
     private @Nullable CompletableFuture<IndexedFile> nextFile;
     private long nextFilePeriodMillis;
     private long nextFileRetryMillis;
@@ -128,18 +127,8 @@ public final class ClaimedFeed implements Destination {
     @Override
     public CompletableFuture<OpenFile> openFile(PlannedFile file) {
         long periodMillis = file.getPeriodMillis();
-        int recordingIndex = getIndex(lastRecording, periodMillis);
         if (file.isUnparsed()) {
-            if (names.isSeries() && recordingIndex < 0 && nextFilePeriodMillis == periodMillis) {
-                discardNextFile();
-            }
-            // It gets the name of the recording before it, if that name is unused.
-            int minIndex = Math.max(recordingIndex, getIndex(lastUnparsedFile, periodMillis) + 1);
-            return loop.moveToLoop(unparsedOpener.createFile(periodMillis, minIndex))
-                    .thenApply(opened -> {
-                        lastUnparsedFile = opened;
-                        return opened.file();
-                    });
+            return loop.moveToLoop(createUnparsedFile(periodMillis)).thenApply(IndexedFile::file);
         }
         CompletableFuture<IndexedFile> recording = nextFile;
         if (recording == null || nextFilePeriodMillis != periodMillis || recording.isCompletedExceptionally()) {
@@ -198,9 +187,26 @@ public final class ClaimedFeed implements Destination {
 
     /** The names of a series sort in the order of the input, so a recording does not take the index of earlier unparsed input. */
     private CompletableFuture<IndexedFile> createRecording(long periodMillis) {
-        int unparsedIndex = names.isSeries() ? getIndex(lastUnparsedFile, periodMillis) : -1;
-        return recordingOpener.createFile(
-                periodMillis, Math.max(getIndex(lastRecording, periodMillis), unparsedIndex) + 1);
+        return names.isSeries()
+                ? unparsedOpener
+                        .findNextIndex(periodMillis)
+                        .thenCompose(index -> recordingOpener.createFile(periodMillis, index))
+                : recordingOpener.createFile(periodMillis, 0);
+    }
+
+    /** The file gets the name of the recording before it, if that name is unused. */
+    private CompletableFuture<IndexedFile> createUnparsedFile(long periodMillis) {
+        if (!names.isSeries()) {
+            return unparsedOpener.createFile(periodMillis, getIndex(lastRecording, periodMillis));
+        }
+        CompletableFuture<?> discard = CompletableFuture.completedFuture(true);
+        if (nextFile != null && nextFilePeriodMillis == periodMillis) {
+            // Its name could sort before that of the unparsed file, whose input is earlier.
+            discardNextFile();
+            discard = closes.getLast();
+        }
+        return discard.thenCompose(_ -> recordingOpener.findNextIndex(periodMillis))
+                .thenCompose(nextIndex -> unparsedOpener.createFile(periodMillis, nextIndex - 1));
     }
 
     private CompletableFuture<?> claimFeed(String name, Mode claimMode) {

@@ -8,12 +8,10 @@ import io.leasefs.recorder.split.FileNames;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** Creates files under the first unused names of their period. */
+/** Creates files under the next names of their period. */
 final class FileOpener {
     /** @param index the number in the suffix of the file's name, or 0 */
     record IndexedFile(OpenFile file, long periodMillis, int index) {}
-
-    private static final int MAX_INDEX_GAP = 3;
 
     private final FeedClient feeds;
     private final FileNames names;
@@ -32,21 +30,17 @@ final class FileOpener {
         this.creator = creator;
     }
 
-    CompletableFuture<IndexedFile> createFile(long periodMillis, int minIndex) {
-        return createLastFile(periodMillis, minIndex, minIndex);
+    /**
+     * Returns the index after the highest one in use. A lower index can be unused, because a file that closes empty is deleted,
+     * but its name would sort before those of earlier input.
+     */
+    CompletableFuture<Integer> findNextIndex(long periodMillis) {
+        return feeds.findNextNameIndex(names.formatPath(periodMillis, 0), suffix);
     }
 
-    /**
-     * A file that was deleted because it stayed empty leaves an unused index, which would sort before the later files. So
-     * {@code freeIndex} is used only if the indexes after it, from {@code probedIndex} on, are unused too.
-     */
-    private CompletableFuture<IndexedFile> createLastFile(long periodMillis, int freeIndex, int probedIndex) {
-        if (probedIndex - freeIndex > MAX_INDEX_GAP) {
-            return createUnusedFile(periodMillis, freeIndex);
-        }
-        return feeds.findInode(names.formatPath(periodMillis, probedIndex) + suffix)
-                .thenCompose(inode ->
-                        createLastFile(periodMillis, inode.isPresent() ? probedIndex + 1 : freeIndex, probedIndex + 1));
+    CompletableFuture<IndexedFile> createFile(long periodMillis, int minIndex) {
+        return findNextIndex(periodMillis)
+                .thenCompose(nextIndex -> createUnusedFile(periodMillis, Math.max(minIndex, nextIndex)));
     }
 
     private CompletableFuture<IndexedFile> createUnusedFile(long periodMillis, int index) {

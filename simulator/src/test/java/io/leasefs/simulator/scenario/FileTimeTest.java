@@ -2,9 +2,9 @@ package io.leasefs.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leasefs.client.FeedClient;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.protocol.wire.InodeStatus;
+import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import java.io.IOException;
 import java.time.Duration;
@@ -117,7 +117,8 @@ class FileTimeTest extends ScenarioFixture {
     }
 
     private InodeStatus fetchStatus() throws IOException {
-        return cluster.waitForResult(new FeedClient(client.getAsyncClient()).findInode(PATH))
-                .orElseThrow();
+        return cluster.waitForResult(new DirectConnection(cluster, cluster.waitForLeader())
+                        .sendRequest(MetadataRequest.newBuilder().setStatPath(PATH)))
+                .getStatus();
     }
 }
