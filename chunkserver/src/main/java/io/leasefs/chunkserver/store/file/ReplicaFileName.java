@@ -15,14 +15,26 @@ import org.jspecify.annotations.Nullable;
  *
  * @param serialNumber is random, so that two replicas of one chunk never share a name. It is also the key of the packets' tags.
  * @param extent that of a sealed replica without a footer, for which a full disk had no space; otherwise null
+ * @param journalId the journal that may have later packets of an unsealed replica, or {@link #NO_JOURNAL}
  */
 record ReplicaFileName(
         Kind kind,
         long serialNumber,
         ReplicaHeader header,
-        @Nullable Progress extent) {
+        @Nullable Progress extent,
+        long journalId) {
     static final String DIRECTORY = "replicas";
+    static final long NO_JOURNAL = 0;
+
+    /** No journal has this id, so the replica is known to lack synced bytes. */
+    static final long LOST_JOURNAL = -1;
+
     private static final String EPOCH_SEPARATOR = "@";
+    private static final String JOURNAL_SEPARATOR = "#";
+
+    ReplicaFileName(Kind kind, long serialNumber, ReplicaHeader header, @Nullable Progress extent) {
+        this(kind, serialNumber, header, extent, NO_JOURNAL);
+    }
 
     ReplicaFileName(Kind kind, long serialNumber, ReplicaHeader header) {
         this(kind, serialNumber, header, null);
@@ -41,7 +53,16 @@ record ReplicaFileName(
         }
     }
 
+    ReplicaFileName withJournal(long id) {
+        return new ReplicaFileName(kind, serialNumber, header, extent, id);
+    }
+
+    ReplicaFileName withLostTail() {
+        return withJournal(LOST_JOURNAL);
+    }
+
     String getPath() {
+        String journalField = journalId == NO_JOURNAL ? "" : JOURNAL_SEPARATOR + Long.toHexString(journalId);
         String pipelineFields = kind.hasPipeline()
                 ? "_" + Long.toUnsignedString(header.attempt()) + "_" + Long.toHexString(header.pipelineId())
                 : "";
@@ -52,7 +73,7 @@ record ReplicaFileName(
         return DIRECTORY + "/" + Long.toUnsignedString(header.chunkId().fileId()) + "_"
                 + Integer.toUnsignedString(header.chunkId().chunkIndex()) + "_"
                 + Long.toUnsignedString(header.version()) + "_" + serialNumber + pipelineFields + extentFields
-                + epochField + "."
+                + epochField + journalField + "."
                 + kind.name().toLowerCase(Locale.ROOT);
     }
 
@@ -64,7 +85,11 @@ record ReplicaFileName(
         }
         try {
             Kind kind = Kind.valueOf(name.substring(dotIndex + 1).toUpperCase(Locale.ROOT));
-            List<String> parts = Splitter.on(EPOCH_SEPARATOR).splitToList(name.substring(0, dotIndex));
+            List<String> journalParts = Splitter.on(JOURNAL_SEPARATOR).splitToList(name.substring(0, dotIndex));
+            long journalId = journalParts.size() == 1 || !kind.hasPipeline()
+                    ? NO_JOURNAL
+                    : Long.parseUnsignedLong(journalParts.get(1), 16);
+            List<String> parts = Splitter.on(EPOCH_SEPARATOR).splitToList(journalParts.getFirst());
             List<String> fields = Splitter.on('_').splitToList(parts.getFirst());
             if (fields.size() != 6 && (kind.hasPipeline() || fields.size() != 4)) {
                 return null;
@@ -82,7 +107,7 @@ record ReplicaFileName(
                             .setStartOffset(Long.parseUnsignedLong(fields.get(4)))
                             .setEndOffset(Long.parseUnsignedLong(fields.get(5)))
                             .build();
-            var fileName = new ReplicaFileName(kind, Long.parseLong(fields.get(3)), header, extent);
+            var fileName = new ReplicaFileName(kind, Long.parseLong(fields.get(3)), header, extent, journalId);
             return fileName.getPath().equals(DIRECTORY + "/" + name) ? fileName : null;
         } catch (IllegalArgumentException _) {
             return null;

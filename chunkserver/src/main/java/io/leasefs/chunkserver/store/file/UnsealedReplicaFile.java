@@ -27,6 +27,7 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
     private final FileReplicaStore store;
     private final Executor appendExecutor;
     private final long serialNumber;
+    private final long journalId;
 
     /** Guarded by this object's monitor, which only disk tasks take, so that no open falls within a rename. */
     private String path;
@@ -39,6 +40,7 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
         this.store = store;
         this.appendExecutor = appendExecutor;
         this.serialNumber = fileName.serialNumber();
+        this.journalId = fileName.journalId();
         this.path = fileName.getPath();
     }
 
@@ -73,7 +75,7 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
 
     @Override
     protected CompletableFuture<?> storeHeader(ReplicaHeader newHeader) {
-        var fencedName = new ReplicaFileName(Kind.FENCED, serialNumber, newHeader);
+        var fencedName = new ReplicaFileName(Kind.FENCED, serialNumber, newHeader).withJournal(journalId);
         return DiskTasks.submitAction(appendExecutor, store.loop, () -> renameFile(fencedName))
                 .thenCompose(_ -> store.directorySyncer.syncDirectory());
     }
@@ -119,6 +121,11 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
         try (DiskFile file = store.disk.openFile(getPath())) {
             file.sync();
         }
+    }
+
+    @Override
+    protected boolean isTailLost() {
+        return journalId != ReplicaFileName.NO_JOURNAL;
     }
 
     @Override

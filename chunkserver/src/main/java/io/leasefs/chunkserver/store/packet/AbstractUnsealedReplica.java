@@ -126,6 +126,11 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
         return false;
     }
 
+    /** Returns whether synced bytes after the stored ones may be lost. Any thread may call it. */
+    protected boolean isTailLost() {
+        return false;
+    }
+
     /** Runs once, after the last {@link #storePackets} has completed. */
     protected void releaseAppendResources() {}
 
@@ -342,7 +347,7 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
                 scan.hasDeviceError() ? requireNonNullElse(deviceErrorNanoTime, loop.getNanoTime()) : null;
         durable = scan.prefix();
         damage = scan.damage();
-        if (scan.index().packetBytes() < index.packetBytes()) {
+        if (scan.index().packetBytes() < index.packetBytes() || isTailLost()) {
             // Those packets were synced, so no interrupted write explains their loss.
             damage = requireNonNullElse(scan.damage(), ReplicaDamage.getDefaultInstance()).toBuilder()
                     .setTail(ReplicaDamage.Tail.DAMAGED)

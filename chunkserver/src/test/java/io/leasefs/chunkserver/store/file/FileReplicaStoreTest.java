@@ -13,6 +13,7 @@ import io.leasefs.protocol.disk.AttachedDisk;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.Progress;
+import io.leasefs.protocol.wire.ReplicaDamage;
 import io.leasefs.testkit.SimulatedDisk.Operation;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
@@ -68,6 +69,20 @@ public final class FileReplicaStoreTest extends AbstractReplicaStoreTest {
 
         assertThat(creation).isCompletedExceptionally();
         assertThat(fixture.simulatedDisk.listFileSizes()).isEmpty();
+    }
+
+    @Test
+    void reportsLostTailThroughFencesAndRestarts() throws IOException {
+        var fixture = new StoreFixture(getStoreType(), 1, null);
+        fixture.host.cutPower();
+        var name = new ReplicaFileName(ReplicaFileName.Kind.OPEN, 7, StoreFixture.HEADER).withLostTail();
+        fixture.simulatedDisk.mountDisk().createFile(name.getPath()).close();
+
+        for (long version = 9; version < 11; version++) {
+            UnsealedReplica replica = fixture.restartWithOneReplica(UnsealedReplica.class);
+            assertThat(replica.getDamage().getTail()).isEqualTo(ReplicaDamage.Tail.DAMAGED);
+            fixture.waitFor(replica.fenceReplica(version));
+        }
     }
 
     @Test
