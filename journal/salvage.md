@@ -27,6 +27,23 @@ With the epoch they join their lease. Their chunk indexes are new, so they do no
 
 - One salvage never ended, because the scan of a corrupt replica failed with "excludes offset" at every attempt. By the code, its bounds came from a
   rebuilt index, and its reads from the cached index of the shorter sealed extent. The scan now ends the intact extent there, and that seed passes.
-- Open, seed 651: a file was deleted permanently after the backup. The restored leader then sealed one of its replicas at the logged end, and the
-  discard check found the cut tail on fewer than three servers. `SourceRetention.maySeal` assumes that a writer's own seal cuts no needed byte,
-  which is false once a lost log has deleted the next chunk.
+- Seed 651: a file was deleted permanently after the backup. The restored leader then sealed a replica that the deletion had missed, and cut the
+  only copy of the next chunk's first bytes. `SourceRetention.maySeal` had two exceptions, for a writer's own seal and for earlier chunks. Both rested on
+  "those bytes had three replicas when the seal was logged", which a lost log's deletion makes false. Scripted tests lost bytes through each, and in a third way:
+  while the next chunk was still open in the backup. The rule now has no exception, and counts unsealed replicas that cover their chunk, so that no two
+  chunks wait for each other. It costs one more report per replica after a hedge.
+
+## A chunk that an accepted loss has cut
+
+`accept-data-loss` can end a file inside a sealed chunk. Repair then made copies of the shorter extent under the same version, and an earlier backup
+counted them as current: in a scripted test the status showed two missing chunks of three, and 1,000 of that chunk's 150,000 bytes existed.
+
+| Option | Result |
+|---|---|
+| Report the extent of every sealed replica | Rejected: a slice would need each replica's index, which is a seek for each of 375,000 replicas per disk |
+| Verify extents after a restore | Rejected for the same cost. Verifying only the open files misses a file that the lost log appended to |
+| Copy the prefix to a new chunk before the close | Rejected: the command would need three servers with space, in an emergency |
+| **A new version for the cut chunk** | Chosen. The old replicas serve reads and repair until three new ones exist. The old version stays in the file's version runs, so the image needs no new field |
+
+The first attempt lost the kept prefix instead: after the restore the new copies were lost replicas, the missing chunk "covered" their bytes, and
+`delete-unknown-replicas` removed them. A chunk without a holder now covers nothing. Copies that 0.3.0 made of a cut chunk keep the old version.

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import ch.qos.logback.classic.Level;
-import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.Scheduler;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -55,7 +54,6 @@ class RandomizedRunTest {
 
     /** The seed deletes a file permanently and restores an earlier backup. A change of the protocol changes its run. */
     @Test
-    @ExpectedFailure("after a restore, a seal cuts a replica whose tail is one of the last copies of a deleted chunk")
     void keepsSurplusBytesOfFileThatWasDeletedAfterBackup() {
         assertThat(RandomizedRun.runSimulation(new Scheduler(651)).describeFailure())
                 .isEmpty();

@@ -382,7 +382,6 @@ public final class ReplicaManager {
             return completedFuture(null);
         }
         if (command.hasReportedEndOffset()
-                && stored.getHeader().isFenced()
                 && durable.getEndOffset() > Math.max(command.getEndOffset(), command.getReportedEndOffset())) {
             // The durable end exceeds reported_end_offset, so the cut could remove the only copy of a later chunk's
             // bytes.

@@ -357,6 +357,12 @@ public final class FileEditor {
                 length,
                 minLength,
                 extents.getLength());
+        boolean cutsSealedChunk =
+                length < file.extents().getLength() && length > extents.getStartOffset(extents.findChunk(length));
+        if (request.getAcceptsLoss() && cutsSealedChunk && namespace.getLogFormatVersion() >= LogFormat.VERSION_8) {
+            // A backup may list the whole chunk. Its restore must not take the shorter copies for current replicas.
+            extents = extents.truncateTo(length).renewLastVersion(file.epoch());
+        }
         FileInode closedFile = createClosedFile(file, extents, length, timeMillis);
         namespace.putFile(request.getIsEndUnproven() ? closedFile.withUnprovenEnd() : closedFile);
     }

@@ -3,12 +3,16 @@ package io.leasefs.metadata.namespace;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.UnsafeByteOperations;
 import io.leasefs.metadata.wire.FileRecord;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * The contiguous extents and the versions of a file's sealed chunks, at 4 bytes per chunk. Immutable.
@@ -31,7 +35,10 @@ public final class SealedExtents {
 
     private final int count;
 
-    /** Pairs of a first chunk index and the version that holds from that index on. */
+    /**
+     * Pairs of a first chunk index and the version that holds from that index on. Of several pairs with one index the last
+     * holds, and the others are the versions that {@link #renewLastVersion} has replaced.
+     */
     private final long[] versionRuns;
 
     private SealedExtents(int[] endOffsets, int[] carryIndexes, int count, long[] versionRuns) {
@@ -72,6 +79,22 @@ public final class SealedExtents {
 
     /** Returns the version of a nonempty chunk. For an empty chunk the result has no meaning. */
     public long getVersion(int chunkIndex) {
+        int runCount = countRunsUpTo(chunkIndex);
+        return runCount == 0 ? 0 : versionRuns[2 * runCount - 1];
+    }
+
+    /** Returns the version of a nonempty chunk, and then those that it had while it was longer. */
+    public LongStream streamVersions(int chunkIndex) {
+        return LongStream.concat(
+                LongStream.of(getVersion(chunkIndex)),
+                IntStream.iterate(
+                                2 * countRunsUpTo(chunkIndex) - 4,
+                                run -> run >= 0 && versionRuns[run] == chunkIndex,
+                                run -> run - 2)
+                        .mapToLong(run -> versionRuns[run + 1]));
+    }
+
+    private int countRunsUpTo(int chunkIndex) {
         int lowRun = 0;
         int highRun = versionRuns.length / 2;
         while (lowRun < highRun) {
@@ -82,14 +105,15 @@ public final class SealedExtents {
                 highRun = middleRun;
             }
         }
-        return lowRun == 0 ? 0 : versionRuns[2 * lowRun - 1];
+        return lowRun;
     }
 
     /** Returns the length without the last chunks whose version is above {@code epoch}. */
     public long getLengthAtEpoch(long epoch) {
         int keptCount = count;
         for (int run = versionRuns.length - 2; run >= 0 && versionRuns[run + 1] > epoch; run -= 2) {
-            keptCount = (int) versionRuns[run];
+            boolean isRenewal = run > 0 && versionRuns[run - 2] == versionRuns[run];
+            keptCount = (int) versionRuns[run] + (isRenewal ? 1 : 0);
         }
         return getStartOffset(keptCount);
     }
@@ -147,6 +171,17 @@ public final class SealedExtents {
         }
         return new SealedExtents(
                 offsets, trimCarries(carryIndexes, length), keptCount, Arrays.copyOf(versionRuns, keptRunLength));
+    }
+
+    /** Gives the last chunk a new version, and keeps the previous one for {@link #streamVersions}. */
+    SealedExtents renewLastVersion(long version) {
+        int chunkIndex = count - 1;
+        long[] previousRun = versionRuns[versionRuns.length - 2] == chunkIndex
+                ? LongArrays.EMPTY_ARRAY
+                : new long[] {chunkIndex, getVersion(chunkIndex)};
+        return new SealedExtents(
+                endOffsets, carryIndexes, count, Longs.concat(versionRuns, previousRun, new long[] {chunkIndex, version
+                }));
     }
 
     void encodeInto(FileRecord.Builder record) {

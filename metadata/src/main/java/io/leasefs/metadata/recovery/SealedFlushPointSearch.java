@@ -84,15 +84,18 @@ final class SealedFlushPointSearch {
         advanceSearch();
     }
 
-    /** Includes the corrupt replicas, whose intact packets may cover the chunk together. */
+    /** Includes the corrupt replicas, whose intact packets may cover the chunk together, and those from before a cut. */
     private ListMultimap<ReportStream, Long> listSealedVersions(int chunkIndex) {
         long version = file.extents().getVersion(chunkIndex);
         ChunkReplicas replicas = scope.replicas().getReplicas(new ChunkId(file.id(), chunkIndex));
         ListMultimap<ReportStream, Long> versionsByHolder = LinkedListMultimap.create();
         replicas.sealedHolders().forEach(holder -> versionsByHolder.put(holder, version));
         replicas.trackedReplicas().stream()
-                .filter(replica -> replica.getState() == ReplicaState.CORRUPT && replica.getVersion() == version)
-                .forEach(replica -> versionsByHolder.put(replica.stream(), version));
+                .filter(replica ->
+                        replica.getState() == ReplicaState.CORRUPT || replica.getState() == ReplicaState.SEALED)
+                .filter(replica ->
+                        file.extents().streamVersions(chunkIndex).anyMatch(logged -> logged == replica.getVersion()))
+                .forEach(replica -> versionsByHolder.put(replica.stream(), replica.getVersion()));
         return versionsByHolder;
     }
 }

@@ -4,6 +4,7 @@ import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.SealedExtents;
 import io.leasefs.metadata.report.ReplicaIndex;
 import io.leasefs.metadata.report.TrackedReplica;
+import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.ChunkVersion;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.Progress;
@@ -15,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The replicas that hold some bytes of a sealed chunk without being current: its own stale and corrupt replicas, and those
@@ -29,7 +31,10 @@ public final class PartialReplicas {
 
     /** Returns the partial replicas of a nonempty sealed chunk, those on responsive servers first. */
     public static List<TrackedReplica> listSources(ReplicaIndex replicas, FileInode file, int chunkIndex) {
-        List<TrackedReplica> sources = replicas.listChunksWithTrackedData(file.id()).stream()
+        List<TrackedReplica> sources = Stream.concat(
+                        replicas.listChunksWithTrackedData(file.id()).stream(),
+                        Stream.of(new ChunkId(file.id(), chunkIndex)))
+                .distinct()
                 .filter(chunkId ->
                         chunkId.chunkIndex() < file.chunkCount() && file.findOpenChunk(chunkId.chunkIndex()) == null)
                 .flatMap(chunkId -> replicas.getReplicas(chunkId).trackedReplicas().stream())
@@ -99,10 +104,17 @@ public final class PartialReplicas {
 
     static boolean isSource(TrackedReplica replica, SealedExtents extents, int chunkIndex) {
         Progress extent = replica.getPossibleExtent();
+        if (replica.getState() == ReplicaState.SEALED) {
+            // It has the whole chunk if it is from before a cut.
+            return replica.report().getChunkIndex() == chunkIndex
+                    && !extents.isEmpty(chunkIndex)
+                    && extents.streamVersions(chunkIndex).skip(1).anyMatch(version -> version == replica.getVersion());
+        }
         return !extents.isEmpty(chunkIndex)
                 && extent.getStartOffset() < extents.getEndOffset(chunkIndex)
                 && extent.getEndOffset() > extents.getStartOffset(chunkIndex)
-                && hasSameWriter(replica, chunkIndex, ChunkVersion.of(extents.getVersion(chunkIndex)));
+                && extents.streamVersions(chunkIndex)
+                        .anyMatch(version -> hasSameWriter(replica, chunkIndex, ChunkVersion.of(version)));
     }
 
     /**
@@ -111,8 +123,7 @@ public final class PartialReplicas {
      * closed the file and left no such bytes. If a fence gave it that epoch, it is from an earlier recovery.
      */
     private static boolean hasSameWriter(TrackedReplica replica, int chunkIndex, ChunkVersion version) {
-        if (replica.getState() == ReplicaState.SEALED
-                || replica.getChunkVersion().isOfOtherHistory(version)) {
+        if (replica.getChunkVersion().isOfOtherHistory(version)) {
             return false;
         }
         return replica.report().getChunkIndex() == chunkIndex

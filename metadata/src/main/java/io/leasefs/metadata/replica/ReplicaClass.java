@@ -11,7 +11,7 @@ public enum ReplicaClass {
     CURRENT,
     /** Of the chunk's lease, and has not received the seal. */
     UNSEALED,
-    /** Stale or corrupt, or a sealed replica of an empty chunk. Repair deletes it once three current replicas exist. */
+    /** Stale or corrupt, or a sealed replica of an empty chunk or from before a cut. Repair deletes it once three current replicas exist. */
     INVALID,
     /** A lost part of the log may have issued it. Repair neither seals nor deletes it. */
     OTHER_HISTORY;
@@ -22,14 +22,20 @@ public enum ReplicaClass {
         boolean isChunkEmpty = file.extents().isEmpty(chunkIndex);
         if (isChunkEmpty
                 ? isForeignToEmptyChunk(currentGeneration, file, replica)
-                : isForeignToVersion(
-                        currentGeneration, ChunkVersion.of(file.extents().getVersion(chunkIndex)), replica)) {
+                : file.extents()
+                        .streamVersions(chunkIndex)
+                        .allMatch(
+                                version -> isForeignToVersion(currentGeneration, ChunkVersion.of(version), replica))) {
             return OTHER_HISTORY;
         }
         if (replica.getState() == ReplicaState.UNSEALED) {
             return UNSEALED;
         }
-        return replica.getState() == ReplicaState.SEALED && !isChunkEmpty ? CURRENT : INVALID;
+        return replica.getState() == ReplicaState.SEALED
+                        && !isChunkEmpty
+                        && replica.getVersion() == file.extents().getVersion(chunkIndex)
+                ? CURRENT
+                : INVALID;
     }
 
     /** The log has no version of an empty chunk, so any packets of an earlier generation may be those of a lost log. */

@@ -60,6 +60,25 @@ public final class ReplicaIndex {
             locations.markFileDeleted(before.id());
         } else if (after.extents().getLength() != before.extents().getLength() || !after.isOpen()) {
             locations.putFile(after);
+            int lastIndex = after.extents().getCount() - 1;
+            long previousVersion = before.extents().getVersion(lastIndex);
+            if (!before.extents().isEmpty(lastIndex) && after.extents().getVersion(lastIndex) != previousVersion) {
+                trackSealedReplicas(new ChunkId(after.id(), lastIndex), previousVersion);
+            }
+        }
+    }
+
+    /** Moves the replicas of a chunk out of the table, because {@code version} is no longer the logged one. */
+    private void trackSealedReplicas(ChunkId chunkId, long version) {
+        ReplicaReport report = ReplicaReport.newBuilder()
+                .setFileId(chunkId.fileId())
+                .setChunkIndex(chunkId.chunkIndex())
+                .setState(ReplicaState.SEALED)
+                .setVersion(version)
+                .build();
+        for (ReportStream holder : getReplicas(chunkId).sealedHolders()) {
+            locations.removeReplica(chunkId, holder.getStorageId());
+            trackReplica(chunkId, new TrackedReplica(holder, report));
         }
     }
 

@@ -9,6 +9,7 @@ import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.SealedExtents;
 import io.leasefs.metadata.recovery.StuckFiles;
 import io.leasefs.metadata.replica.ChunkScan;
+import io.leasefs.metadata.report.ChunkHolders;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.wire.AcceptSalvageLoss;
 import io.leasefs.metadata.wire.CreateSalvagedFile;
@@ -284,7 +285,7 @@ final class FileSalvage {
                 () -> {});
     }
 
-    /** A stale replica can hold bytes that the file has in another chunk of the same lease. */
+    /** A lost replica can hold bytes that the file has in a chunk of the same lease, unless no server holds that chunk. */
     private RangeSet<Long> listUnsalvagedRanges(long epoch, LostLease lease) {
         RangeSet<Long> ranges = TreeRangeSet.create(lease.getExtents().getRanges());
         ranges.removeAll(scope.state().getSalvagedRanges().getRanges(sourceFileId, epoch));
@@ -293,7 +294,11 @@ final class FileSalvage {
             SealedExtents extents = file.extents();
             IntStream.range(0, extents.getCount())
                     .filter(index -> !extents.isEmpty(index)
-                            && ChunkVersion.of(extents.getVersion(index)).mayBeOfLease(ChunkVersion.of(epoch)))
+                            && extents.streamVersions(index)
+                                    .anyMatch(
+                                            version -> ChunkVersion.of(version).mayBeOfLease(ChunkVersion.of(epoch)))
+                            && !ChunkHolders.listHolders(scope.replicas(), file, index)
+                                    .isEmpty())
                     .forEach(index -> ranges.remove(
                             Range.closedOpen(extents.getStartOffset(index), extents.getEndOffset(index))));
         }

@@ -188,8 +188,10 @@ public final class LostEditDetector {
         return replica.getState() == ReplicaState.SEALED
                 && chunkIndex < file.extents().getCount()
                 && !file.extents().isEmpty(chunkIndex)
-                && replica.getChunkVersion()
-                        .isOfOtherLease(ChunkVersion.of(file.extents().getVersion(chunkIndex)));
+                && file.extents()
+                        .streamVersions(chunkIndex)
+                        .mapToObj(ChunkVersion::of)
+                        .allMatch(replica.getChunkVersion()::isOfOtherLease);
     }
 
     private void reportFile(ReportStream stream, long fileId) {

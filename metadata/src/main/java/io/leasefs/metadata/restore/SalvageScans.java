@@ -61,7 +61,9 @@ final class SalvageScans {
         FileInode file = scope.state().getNamespace().findFile(fileId);
         if (file != null) {
             SealedExtents extents = file.extents();
-            IntStream.range(extents.findChunk(loggedStartOffset), extents.getCount())
+            IntStream.concat(
+                            IntStream.range(extents.findChunk(loggedStartOffset), extents.getCount()),
+                            streamChunksWithUncutTail(file, loggedStartOffset))
                     .filter(index -> !extents.isEmpty(index))
                     .forEach(index ->
                             versionsByChunkIndex.put(index, listLoggedVersions(index, extents.getVersion(index))));
@@ -108,6 +110,16 @@ final class SalvageScans {
                 .map(holder -> holder.getServer().getHello().getName())
                 .distinct()
                 .toList();
+    }
+
+    /** A replica that has missed its seal may hold the last copy of bytes after {@code offset}, beyond its chunk's extent. */
+    private IntStream streamChunksWithUncutTail(FileInode file, long offset) {
+        return scope.replicas().listChunksWithTrackedData(fileId).stream()
+                .filter(chunkId -> scope.replicas().getReplicas(chunkId).trackedReplicas().stream()
+                        .anyMatch(replica ->
+                                replica.getVersion() == file.extents().getVersion(chunkId.chunkIndex())
+                                        && replica.report().getDurable().getEndOffset() > offset))
+                .mapToInt(ChunkId::chunkIndex);
     }
 
     /** The location table can list a lost replica under an empty chunk, until repair has had its version reported. */

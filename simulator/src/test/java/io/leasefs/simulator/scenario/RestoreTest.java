@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A file that was open at the backup gets its flushed bytes back, or waits. */
 class RestoreTest extends RestoreFixture {
@@ -81,8 +82,9 @@ class RestoreTest extends RestoreFixture {
     }
 
     /** The writer seals its first chunk within a flush. The members miss that seal, and hold the rest of the flush. */
-    @Test
-    void acceptedLossEndsAtAFlushPointIfTheRestoreKeptALongerReplica() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void acceptedLossEndsAtAFlushPointIfTheRestoreKeptALongerReplica(boolean isTailIntact) throws IOException {
         startRecording(1);
         flushBytes(1000);
         byte[] expectedBytes = writtenBytes;
@@ -103,6 +105,12 @@ class RestoreTest extends RestoreFixture {
         ByteString backup = cluster.takeBackup();
         writerClient.crashProcess();
         cluster.getChunkServers().forEach(SimulatedNode::crashProcess);
+        if (isTailIntact) {
+            expectedBytes = writtenBytes;
+        } else {
+            pipeline.forEach(server ->
+                    flipBit(server, (int) cluster.getFile(PATH).extents().getLength() + 100));
+        }
 
         cluster.restoreBackup(backup);
         pipeline.forEach(SimulatedNode::startProcess);

@@ -284,7 +284,9 @@ final class DiscardChecker {
         long startOffset = extents.getStartOffset(chunkIndex);
         return Range.closedOpen(
                 startOffset,
-                extents.getVersion(chunkIndex) == version ? extents.getEndOffset(chunkIndex) : startOffset);
+                extents.streamVersions(chunkIndex).anyMatch(logged -> logged == version)
+                        ? extents.getEndOffset(chunkIndex)
+                        : startOffset);
     }
 
     private static Range<Long> toRange(Progress extent) {
