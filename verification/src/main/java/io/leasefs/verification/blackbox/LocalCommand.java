@@ -94,7 +94,7 @@ final class LocalCommand extends HistoryCommand {
         ClusterSettings settings =
                 SETTINGS.withMetadataServerCount(metadataServerCount).withTls(hasTls);
         if (zoneSize > 0) {
-            settings = settings.withChunkServerCount(ProxiedCluster.ZONE_COUNT * zoneSize);
+            settings = settings.withChunkServerCount(ProxiedCluster.ZONE_COUNT * zoneSize).withZoneCount(ProxiedCluster.ZONE_COUNT);
         }
         try (ProxiedCluster cluster = new ProxiedCluster(parentDirectory, settings, loadOptions.clientCount)) {
             try {
@@ -124,9 +124,6 @@ final class LocalCommand extends HistoryCommand {
     }
 
     private void testCluster(ProxiedCluster cluster) throws IOException, InterruptedException {
-        if (zoneSize > 0) {
-            cluster.assignZones();
-        }
         if (diskSizeBytes > 0) {
             cluster.limitDiskSize(diskSizeBytes);
         }

@@ -25,12 +25,7 @@ public final class Checksums {
 
     /** Mutates the header of one of the packets that lie in {@code [0, end)}, and gives it valid checksums. */
     public static void mutatePacket(byte[] bytes, int end, FuzzInput input) {
-        List<Integer> positions = new ArrayList<>();
-        for (int position = 0;
-                position + Packets.VERSION_1_HEADER_BYTES <= end;
-                position = getPacketEnd(bytes, position)) {
-            positions.add(position);
-        }
+        List<Integer> positions = listPacketPositions(bytes, end);
         if (!positions.isEmpty()) {
             int position = input.readElement(positions);
             ByteBuf packets = Unpooled.wrappedBuffer(bytes);
@@ -44,6 +39,16 @@ public final class Checksums {
             setChecksum(
                     bytes, position, position + Integer.BYTES, Math.min(bytes.length, getPacketEnd(bytes, position)));
         }
+    }
+
+    static List<Integer> listPacketPositions(byte[] bytes, int end) {
+        List<Integer> positions = new ArrayList<>();
+        for (int position = 0;
+                position + Packets.VERSION_1_HEADER_BYTES <= end;
+                position = getPacketEnd(bytes, position)) {
+            positions.add(position);
+        }
+        return positions;
     }
 
     /** Mutates the index footer at the end of {@code bytes}, and gives it a valid checksum. */

@@ -51,12 +51,10 @@ final class MessageFuzzer {
             fuzzer.runRecoveryAndRepair();
             fuzzer.replayLog();
         } catch (InvariantViolation violation) {
-            // The checker sees the reports as they were sent, and the leader sees them mutated. A mutated packet with
-            // valid
-            // checksums gives one replica offsets that no writer wrote, which the discard checker takes for bytes of
-            // the file.
+            // The checker sees the reports as they were sent, and the leader sees them mutated. A mutated extent
+            // gives one replica offsets that no writer wrote, which the discard checker counts as bytes of the file.
             if (!violation.getInvariantName().startsWith("P6")
-                    && !(rules.hasMutatedPacket()
+                    && !(rules.hasMutatedExtent()
                             && violation.getInvariantName().equals("P1-redundant-discard"))) {
                 throw violation;
             }

@@ -1,5 +1,8 @@
 package io.leasefs.verification.fuzz;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.leasefs.protocol.Packets;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import io.leasefs.protocol.Protocols;
@@ -21,7 +24,7 @@ final class MessageRewriteRules implements MessageRewriter {
             .toList();
 
     private final List<Rule> rules = new ArrayList<>();
-    private boolean hasMutatedPacket;
+    private boolean hasMutatedExtent;
 
     MessageRewriteRules(FuzzInput input) {
         while (input.hasRemaining() && rules.size() < MAX_RULE_COUNT) {
@@ -37,13 +40,20 @@ final class MessageRewriteRules implements MessageRewriter {
                 deliveries = rule.applyRule(deliveries.getLast());
             }
         }
-        hasMutatedPacket |=
-                deliveries.stream().anyMatch(delivery -> !Arrays.equals(delivery.payload(), original.payload()));
+        hasMutatedExtent |= deliveries.stream().anyMatch(delivery -> !listPacketOffsets(delivery.payload()).equals(listPacketOffsets(original.payload())));
         return deliveries;
     }
 
-    boolean hasMutatedPacket() {
-        return hasMutatedPacket;
+    /** Returns whether a mutation has changed the start offset or the end offset of a packet. */
+    boolean hasMutatedExtent() {
+        return hasMutatedExtent;
+    }
+
+    private static List<Long> listPacketOffsets(byte[] payload) {
+        ByteBuf packets = Unpooled.wrappedBuffer(payload);
+        return Checksums.listPacketPositions(payload, payload.length).stream()
+                .flatMap(position -> Stream.of(Packets.getStartOffset(packets, position), Packets.getEndOffset(packets, position)))
+                .toList();
     }
 
     private static final class Rule {

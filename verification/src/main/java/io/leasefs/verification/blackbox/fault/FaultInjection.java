@@ -144,7 +144,7 @@ final class FaultInjection {
     }
 
     private void damageChunkServer(boolean isRollBack) throws IOException, InterruptedException {
-        LocalNode damaged = cluster.getChunkServers().get(random.nextInt(DAMAGED_CHUNK_SERVER_COUNT));
+        LocalNode damaged = listDamageableServers().get(random.nextInt(DAMAGED_CHUNK_SERVER_COUNT));
         waitForRepair();
         if (isRollBack) {
             copyDataDirectory(damaged);
@@ -154,6 +154,10 @@ final class FaultInjection {
         damaged.kill();
         replaceDataDirectory(damaged, isRollBack);
         cluster.startNode(damaged);
+    }
+
+    private List<LocalNode> listDamageableServers() {
+        return proxiedCluster.listZoneNodes(0).stream().filter(cluster.getChunkServers()::contains).limit(DAMAGED_CHUNK_SERVER_COUNT).toList();
     }
 
     /** A recovery may leave bytes on two servers, so the loss of a second disk waits for the third copy. */

@@ -1,5 +1,6 @@
 package io.leasefs.verification.blackbox.fault;
 
+import java.util.stream.Stream;
 import static java.util.stream.Collectors.joining;
 
 import io.leasefs.cli.cluster.ClusterSettings;
@@ -63,14 +64,6 @@ public final class ProxiedCluster implements AutoCloseable {
         return cluster;
     }
 
-    /** Prefixes the failure domain of each chunk server with its zone. It must precede the first start. */
-    public void assignZones() throws IOException {
-        for (LocalNode server : cluster.getChunkServers()) {
-            writeProperty(
-                    server, NodeConfigFiles.FAILURE_DOMAIN, "zone-%d/%s".formatted(getZoneIndex(server) + 1, server));
-        }
-    }
-
     /** Gives each chunk server a file system of {@code sizeBytes}. It must precede the first start. */
     public void limitDiskSize(long sizeBytes) throws IOException, InterruptedException {
         for (LocalNode server : cluster.getChunkServers()) {
@@ -78,16 +71,12 @@ public final class ProxiedCluster implements AutoCloseable {
         }
     }
 
+    /** A cluster without zones has all nodes in zone 0. */
     List<LocalNode> listZoneNodes(int zoneIndex) {
-        return cluster.getNodes().stream()
-                .filter(node -> getZoneIndex(node) == zoneIndex)
+        int zoneCount = Math.max(1, cluster.getSettings().zoneCount());
+        return Stream.of(cluster.getMetadataServers(), cluster.getChunkServers())
+                .flatMap(peers -> peers.stream().filter(node -> peers.indexOf(node) % zoneCount == zoneIndex))
                 .toList();
-    }
-
-    private int getZoneIndex(LocalNode node) {
-        List<LocalNode> peers =
-                node.getRole() == LocalNode.Role.CHUNK ? cluster.getChunkServers() : cluster.getMetadataServers();
-        return peers.indexOf(node) * ZONE_COUNT / peers.size();
     }
 
     LinkProxy getProxy() {
