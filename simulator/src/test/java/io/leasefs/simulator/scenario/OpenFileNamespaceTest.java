@@ -178,8 +178,11 @@ class OpenFileNamespaceTest extends ScenarioFixture {
         cluster.getLogGroup().getMembers().forEach(SimulatedLogMember::writeImageIfCurrent);
 
         // A leader that starts from an image does not know the logged pipeline, and fences every unsealed replica.
-        cluster.getMetadataServers().forEach(SimulatedNode::restartProcess);
+        cluster.getMetadataServers().forEach(SimulatedNode::crashProcess);
+        // A delete of the old leader that is still in transit would remove the unlogged replica.
+        cluster.runFor(Duration.ofMillis(100));
         lostCommands.removeRule();
+        cluster.getMetadataServers().forEach(SimulatedNode::startProcess);
 
         waitForElement(otherAnswers);
         assertWaitForFences(recording, heldFences, delete);

@@ -94,7 +94,8 @@ final class LocalCommand extends HistoryCommand {
         ClusterSettings settings =
                 SETTINGS.withMetadataServerCount(metadataServerCount).withTls(hasTls);
         if (zoneSize > 0) {
-            settings = settings.withChunkServerCount(ProxiedCluster.ZONE_COUNT * zoneSize).withZoneCount(ProxiedCluster.ZONE_COUNT);
+            settings = settings.withChunkServerCount(ProxiedCluster.ZONE_COUNT * zoneSize)
+                    .withZoneCount(ProxiedCluster.ZONE_COUNT);
         }
         try (ProxiedCluster cluster = new ProxiedCluster(parentDirectory, settings, loadOptions.clientCount)) {
             try {

@@ -1,12 +1,12 @@
 package io.leasefs.verification.fuzz;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.leasefs.protocol.Packets;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.testkit.MessageRewriter;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -40,7 +40,9 @@ final class MessageRewriteRules implements MessageRewriter {
                 deliveries = rule.applyRule(deliveries.getLast());
             }
         }
-        hasMutatedExtent |= deliveries.stream().anyMatch(delivery -> !listPacketOffsets(delivery.payload()).equals(listPacketOffsets(original.payload())));
+        hasMutatedExtent |= deliveries.stream()
+                .anyMatch(delivery ->
+                        !listPacketOffsets(delivery.payload()).equals(listPacketOffsets(original.payload())));
         return deliveries;
     }
 
@@ -52,7 +54,8 @@ final class MessageRewriteRules implements MessageRewriter {
     private static List<Long> listPacketOffsets(byte[] payload) {
         ByteBuf packets = Unpooled.wrappedBuffer(payload);
         return Checksums.listPacketPositions(payload, payload.length).stream()
-                .flatMap(position -> Stream.of(Packets.getStartOffset(packets, position), Packets.getEndOffset(packets, position)))
+                .flatMap(position ->
+                        Stream.of(Packets.getStartOffset(packets, position), Packets.getEndOffset(packets, position)))
                 .toList();
     }
 

@@ -157,7 +157,10 @@ final class FaultInjection {
     }
 
     private List<LocalNode> listDamageableServers() {
-        return proxiedCluster.listZoneNodes(0).stream().filter(cluster.getChunkServers()::contains).limit(DAMAGED_CHUNK_SERVER_COUNT).toList();
+        return proxiedCluster.listZoneNodes(0).stream()
+                .filter(cluster.getChunkServers()::contains)
+                .limit(DAMAGED_CHUNK_SERVER_COUNT)
+                .toList();
     }
 
     /** A recovery may leave bytes on two servers, so the loss of a second disk waits for the third copy. */

@@ -1,6 +1,5 @@
 package io.leasefs.verification.blackbox.fault;
 
-import java.util.stream.Stream;
 import static java.util.stream.Collectors.joining;
 
 import io.leasefs.cli.cluster.ClusterSettings;
@@ -8,7 +7,6 @@ import io.leasefs.cli.cluster.Launcher;
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.cluster.LocalNode;
 import io.leasefs.cli.common.Deadline;
-import io.leasefs.cli.node.NodeConfigFiles;
 import io.leasefs.protocol.transport.PortRange;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.MetadataServerStatus;
@@ -19,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * A temporary local cluster in which all traffic between nodes and clients passes through a {@link LinkProxy}.
