@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Turns the results of the parsers into {@link ScanEvent}s. Only {@link #addSpan} advances the offset, so each byte is classified once. */
@@ -55,6 +56,8 @@ final class SpanClassifier implements ParserListener {
     private boolean isLoadingHeader;
 
     /** Unparsed bytes get one message about their format until a file starts again. */
+    private Set<String> videoFormats = Set.of();
+
     private boolean isFormatReported;
 
     SpanClassifier(InputFormat format, ScanPosition position, Consumer<ScanEvent> consumer) {
@@ -166,8 +169,19 @@ final class SpanClassifier implements ParserListener {
     }
 
     @Override
-    public void setVideoTracks(Collection<Long> trackIds) {
+    public void setVideoTracks(Collection<Long> trackIds, Set<String> formats) {
         overlapFinder.setVideoTracks(trackIds);
+        // A player continues if streams are only added, or only removed.
+        if (!videoFormats.containsAll(formats) && !formats.containsAll(videoFormats)) {
+            addProblem(new Problem(
+                    Problem.Kind.REPLACED_VIDEO,
+                    getBoundary(),
+                    "the video changes from %s to %s after offset %d"
+                            .formatted(String.join(", ", videoFormats), String.join(", ", formats), getBoundary())));
+        }
+        if (!videoFormats.containsAll(formats)) {
+            videoFormats = formats;
+        }
     }
 
     @Override

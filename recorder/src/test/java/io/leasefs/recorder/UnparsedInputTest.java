@@ -101,6 +101,23 @@ class UnparsedInputTest extends SimulatedRecorder {
         assertThat(listAlerts()).contains(FeedAlert.Kind.UNPLAYABLE);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        MPEG_TS + ", -c:v mpeg2video, true",
+        MPEG_TS + ", -c:v libx264 -mpegts_start_pid 300, true",
+        FRAGMENTED_MP4 + ", -c:v libx264, true",
+        MPEG_TS + ", -c:v libx264, false"
+    })
+    void failsWithoutSpoolIfOtherVideoFollows(String firstFormat, String nextEncoding, boolean shouldFail)
+            throws Exception {
+        restartAsSingleFile("/one.ts", false);
+        addBytes(ByteBuffer.wrap(Clips.encodeClip(2, H264_AND_AAC + " " + firstFormat)));
+        addBytes(ByteBuffer.wrap(Clips.encodeClip(2, " " + nextEncoding + " -c:a aac" + MPEG_TS)));
+
+        assertThat(host.endInput().contains("does not play")).isEqualTo(shouldFail);
+        assertThat(listAlerts().contains(FeedAlert.Kind.UNPLAYABLE)).isEqualTo(shouldFail);
+    }
+
     @Test
     void nextRecorderClearsAlertWithFileThatPlays() throws Exception {
         addBytes(generateBytes(0, 10_000));

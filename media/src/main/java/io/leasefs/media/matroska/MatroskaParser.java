@@ -291,7 +291,7 @@ public final class MatroskaParser extends ElementParser {
                 videoCodecsByTrack.put(trackNumber, Codec.fromVideoTrackName(codecId.trim()));
             }
         }
-        listener.setVideoTracks(videoCodecsByTrack.keySet());
+        listener.setVideoTracks(videoCodecsByTrack.keySet(), Set.of("Matroska"));
     }
 
     private void addBlock(long blockOffset, ByteBuffer block, boolean isKeyFrame) {

@@ -214,7 +214,7 @@ public final class FragmentedMp4Parser extends ElementParser {
                 movie.tracks().stream().filter(track -> track.codec().isVideo()).toList();
         videoTrackId = videoTracks.isEmpty() ? 0 : videoTracks.get(0).id();
         listener.endHeader(getOffset());
-        listener.setVideoTracks(videoTracks.stream().map(Mp4Track::id).toList());
+        listener.setVideoTracks(videoTracks.stream().map(Mp4Track::id).toList(), Set.of("MP4"));
     }
 
     /** Returns an empty header without a usable {@code moov} box. */

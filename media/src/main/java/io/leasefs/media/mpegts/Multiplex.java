@@ -194,7 +194,7 @@ final class Multiplex {
         tablesOffset = tablesOffset < 0 ? startOffset : tablesOffset;
         boolean wereTablesComplete = tables.isComplete();
         if (hasPayload && tables.addPacket(packet)) {
-            listener.setVideoTracks(tables.getVideoPids());
+            listener.setVideoTracks(tables.getVideoPids(), tables.describeVideoStreams());
             haveTablesChanged |= wereTablesComplete;
             if (wereTablesComplete) {
                 keyFrameFinder.requireSplit(tableRunOffset, false);

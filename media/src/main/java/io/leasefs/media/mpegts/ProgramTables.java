@@ -8,10 +8,12 @@ import io.leasefs.media.codec.Codec;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -98,6 +100,12 @@ final class ProgramTables {
                 .filter(entry -> entry.getValue().codec.isVideo())
                 .map(entry -> (long) entry.getKey())
                 .toList();
+    }
+
+    Set<String> describeVideoStreams() {
+        return getVideoPids().stream()
+                .map(pid -> getCodec(pid.intValue()) + " in MPEG-TS with PID " + pid)
+                .collect(Collectors.toCollection(LinkedHashSet::new));
     }
 
     /** Returns the packets that a player needs to find the streams. */

@@ -4,6 +4,7 @@ import io.leasefs.media.scan.Problem;
 import io.leasefs.media.scan.Replacement;
 import java.nio.ByteBuffer;
 import java.util.Collection;
+import java.util.Set;
 
 /** Receives the structure of an input from its parsers. Offsets at or below {@link #getBoundary} have no effect. */
 public interface ParserListener {
@@ -32,8 +33,8 @@ public interface ParserListener {
     /** The first unit after a stream's own header starts at {@code offset}. */
     default void endHeader(long offset) {}
 
-    /** Replaces the video tracks that the header lists. */
-    default void setVideoTracks(Collection<Long> trackIds) {}
+    /** Replaces the video tracks that the header lists. Each of {@code formats} names the container, and a codec if it can change. */
+    default void setVideoTracks(Collection<Long> trackIds, Set<String> formats) {}
 
     /** Counts the frames of a video track. The key frames of the primary track are the entry points. */
     default void addVideoFrames(long trackId, boolean isPrimary, long frameCount) {}

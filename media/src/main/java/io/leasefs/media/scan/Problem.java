@@ -11,11 +11,9 @@ public record Problem(Kind kind, long offset, String message) implements ScanEve
         MISSING_HEADER,
         /** The container is valid, but no player can identify or decode its video. */
         UNPLAYABLE_VIDEO,
+        /** Other video follows, which plays only in a file of its own. */
+        REPLACED_VIDEO,
         /** The container does not state the codec of a stream other than video. */
-        UNIDENTIFIED_STREAM;
-
-        public boolean affectsVideo() {
-            return this != UNIDENTIFIED_STREAM;
-        }
+        UNIDENTIFIED_STREAM
     }
 }

@@ -217,6 +217,12 @@ final class InputScan {
                     planner.addReplacement(replacement);
                 }
             }
+            case Problem problem
+            when problem.kind() == Problem.Kind.REPLACED_VIDEO -> {
+                if (planner.getContent() == Content.MEDIA) {
+                    reportSecondStream(problem.message());
+                }
+            }
             case Problem problem -> {
                 if (SpanRouter.isRelevant(settings, problem, hasContainer)) {
                     monitor.addProblem(problem);
@@ -276,18 +282,23 @@ final class InputScan {
         }
         schedule.recordEntryPoint(offset < entryPoint.previousEndOffset());
         if (settings.isVerbatim() && planner.getContent() == Content.MEDIA) {
-            if (entryPoint.isRequired() && getFormat() != ContainerFormat.MPEG_TS && !settings.isDataExpected()) {
-                monitor.reportUnplayableFile(
-                        ("the input before offset %d does not belong to the MP4 or Matroska after it,"
-                                        + " so the file does not play from there; with --spool-directory, each stream gets a file"
-                                        + " of its own")
-                                .formatted(offset));
+            if (entryPoint.isRequired() && getFormat() != ContainerFormat.MPEG_TS) {
+                reportSecondStream(
+                        "the input before offset %d does not belong to the MP4 or Matroska after it".formatted(offset));
             }
         } else if (entryPoint.isRequired()
                 || offset >= spool.getProgress().getCheckpoint().getOffset()) {
             // Otherwise a full spool has released this key frame during its overlap.
             isFinished = scanner.getOffset() > stopOffset && planner.getContent() == Content.MEDIA;
             planner.addEntryPoint(entryPoint, isFinished);
+        }
+    }
+
+    private void reportSecondStream(String cause) {
+        if (settings.isVerbatim() && !settings.isDataExpected()) {
+            monitor.reportUnplayableFile(
+                    cause
+                            + ", so the file does not play from there; with --spool-directory, each stream gets a file of its own");
         }
     }
 }
