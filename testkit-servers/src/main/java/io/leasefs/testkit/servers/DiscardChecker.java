@@ -12,6 +12,7 @@ import com.google.common.collect.TreeRangeSet;
 import io.leasefs.chunkserver.store.StoredReplica;
 import io.leasefs.chunkserver.store.UnsealedReplica;
 import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.namespace.SealedExtents;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.ChunkVersion;
@@ -75,8 +76,8 @@ final class DiscardChecker {
     /** A server's sealed replicas of one chunk and version share a claim. This counts the reported ones beyond the first. */
     private final Multiset<ReplicaKey> sharedClaims = HashMultiset.create();
 
-    /** The servers that may still run commands of the log that a restore has replaced, whose state is no longer at hand. */
-    private final Set<SimulatedChunkServer> serversOfLostLog = new HashSet<>();
+    /** A server runs the commands of a lost log until it accepts a later term, so that log's last state judges them. */
+    private final Map<SimulatedChunkServer, MetadataState> lostStatesByServer = new HashMap<>();
 
     private long lastLostTerm;
 
@@ -99,7 +100,8 @@ final class DiscardChecker {
     }
 
     void recordRestore() {
-        serversOfLostLog.addAll(cluster.getChunkServers());
+        cluster.getChunkServers()
+                .forEach(server -> lostStatesByServer.putIfAbsent(server, cluster.getCommittedState()));
         lastLostTerm = cluster.getLogGroup().getTerm();
     }
 
@@ -116,7 +118,10 @@ final class DiscardChecker {
 
     private void applyDiscard(SimulatedChunkServer server, StoredReplica replica, Progress keptExtent) {
         ChunkId chunkId = replica.getChunkId();
-        FileInode file = cluster.getCommittedState().getNamespace().findFile(chunkId.fileId());
+        FileInode file = lostStatesByServer
+                .getOrDefault(server, cluster.getCommittedState())
+                .getNamespace()
+                .findFile(chunkId.fileId());
         if (file == null) {
             return;
         }
@@ -144,7 +149,7 @@ final class DiscardChecker {
             addSealedClaim(key.storageId(), file.id(), chunkId.chunkIndex(), replica.getVersion());
         }
         Long writerEpoch = writerEpochsByChunk.get(chunk);
-        if (writerEpoch != null && !serversOfLostLog.contains(server)) {
+        if (writerEpoch != null) {
             RangeSet<Long> discardedRanges =
                     TreeRangeSet.create(findListedRanges(file, writerEpoch).subRangeSet(heldRange));
             discardedRanges.remove(keptRange);
@@ -234,7 +239,7 @@ final class DiscardChecker {
         } else if (envelope.message() instanceof ReportMessage message
                 && cluster.getNode(envelope.source()) instanceof SimulatedChunkServer server) {
             if (message.getTermAccepted().getTerm() > lastLostTerm) {
-                serversOfLostLog.remove(server);
+                lostStatesByServer.remove(server);
             }
             message.getChanges().getReplicasList().forEach(report -> recordReport(server.getStorageId(), report));
             for (var reader = new SliceReader(message.getSlice()); reader.readReplica(); ) {
