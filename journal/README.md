@@ -44,6 +44,7 @@ describes the code of its time, and some of the commits that it names are not in
 ## Chunk servers and disks
 
 - [chunk-server-concurrency](chunk-server-concurrency.md): the order of packets and fences, and backpressure
+- [dense-servers](dense-servers.md): the event loop of a server with twelve disks
 - [replica-store](replica-store.md): the store with a file per replica
 - [chunk-stores](chunk-stores.md): a file per replica against one shared log per disk
 - [defragmentation](defragmentation.md): rewriting small flushes contiguously

@@ -25,6 +25,7 @@ import io.leasefs.protocol.disk.AttachedDisk;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.runtime.Network;
+import io.leasefs.protocol.runtime.OffloadingNetwork;
 import io.leasefs.protocol.security.GrantSigner;
 import io.leasefs.protocol.wire.ServerEndpoint;
 import io.leasefs.protocol.wire.ServerHello;
@@ -39,7 +40,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A chunk server as a deterministic function of its loops, network and disks. Pipelines, reports and commands share one
- * loop, so a fence and a packet never race. Reads run on the read loops. The server ends when its loops do.
+ * loop, so a fence and a packet never race. Reads run on the read loops, and the sockets of pipelines on the socket loops,
+ * if there are any. The server ends when its loops do.
  */
 public final class ChunkServer {
     private static final Logger LOG = LoggerFactory.getLogger(ChunkServer.class);
@@ -53,6 +55,7 @@ public final class ChunkServer {
     private final EventLoop loop;
     private final List<EventLoop> readLoops;
     private final Network network;
+    private final Network pipelineNetwork;
     private final ByteBufAllocator allocator;
     private final ChunkServerConfig config;
     private final ChunkServerSettings settings;
@@ -67,6 +70,7 @@ public final class ChunkServer {
     public ChunkServer(
             EventLoop loop,
             List<EventLoop> readLoops,
+            List<EventLoop> socketLoops,
             Network network,
             ByteBufAllocator allocator,
             List<AttachedDisk> disks,
@@ -76,6 +80,7 @@ public final class ChunkServer {
         this.loop = loop;
         this.readLoops = List.copyOf(readLoops);
         this.network = network;
+        this.pipelineNetwork = socketLoops.isEmpty() ? network : new OffloadingNetwork(network, socketLoops);
         this.allocator = allocator;
         this.config = config;
         this.settings = settings;
@@ -160,13 +165,21 @@ public final class ChunkServer {
         var replicaManager = new ReplicaManager(loop, volumes, table, inventory, discardListener);
 
         var pipelineService = new PipelineService(
-                loop, network, endpoint, volumes, table, replicaManager, grants, readers, settings.writeBufferBytes());
-        network.listen(Protocols.PIPELINE, () -> loop, pipelineService::acceptConnection);
+                loop,
+                pipelineNetwork,
+                endpoint,
+                volumes,
+                table,
+                replicaManager,
+                grants,
+                readers,
+                settings.writeBufferBytes());
+        pipelineNetwork.listen(Protocols.PIPELINE, () -> loop, pipelineService::acceptConnection);
         var readService = new ReadService(loop, grants, readers, volumes, table, replicaManager);
         readService.listen(network, readLoops);
 
         var copier = new ReplicaCopier(
-                loop, network, allocator, volumes, replicaManager, grants, settings.copyBytesPerSecond());
+                loop, pipelineNetwork, allocator, volumes, replicaManager, grants, settings.copyBytesPerSecond());
         var scrubber = new Scrubber(
                 loop, volumes, table, replicaManager, settings.scrubPeriod(), settings.scrubBytesPerSecond());
         scrubber.start();

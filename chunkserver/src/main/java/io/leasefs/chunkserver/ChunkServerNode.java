@@ -46,6 +46,10 @@ public final class ChunkServerNode implements AutoCloseable {
     private static final int READ_THREAD_COUNT = 8;
     private static final int BACKGROUND_THREAD_COUNT = 4;
     private static final int MAX_READ_LOOP_COUNT = 4;
+
+    /** Fewer disks do not saturate the server's loop, and a socket loop would only add thread switches. */
+    private static final int DISKS_PER_SOCKET_LOOP = 3;
+
     private static final Duration MIN_START_RETRY_DELAY = Duration.ofMillis(250);
     private static final Duration MAX_START_RETRY_DELAY = Duration.ofSeconds(8);
 
@@ -167,6 +171,9 @@ public final class ChunkServerNode implements AutoCloseable {
         EventLoop loop = createLoops("chunk-server", 1).getFirst();
         int readLoopCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_READ_LOOP_COUNT);
         List<EventLoop> readLoops = createLoops("chunk-read", readLoopCount);
+        int socketLoopCount = Math.min(
+                disks.size() / DISKS_PER_SOCKET_LOOP, Runtime.getRuntime().availableProcessors() / 2);
+        List<EventLoop> socketLoops = socketLoopCount == 0 ? List.of() : createLoops("chunk-socket", socketLoopCount);
         var network =
                 new SocketNetwork(config.clusterId(), listener.credentials().getTransportSecurity());
         resources.register(network::close);
@@ -175,6 +182,7 @@ public final class ChunkServerNode implements AutoCloseable {
         var server = new ChunkServer(
                 loop,
                 readLoops,
+                socketLoops,
                 network,
                 PooledByteBufAllocator.DEFAULT,
                 disks,

@@ -224,6 +224,7 @@ final class ChunkServerFixture {
             CompletableFuture<Void> started = new ChunkServer(
                             loop,
                             List.of(process.createLoop()),
+                            List.of(),
                             process,
                             process.getAllocator(),
                             process.attachDisks(disks),

@@ -29,7 +29,7 @@ public interface Connection<M> {
      */
     boolean isWritable();
 
-    /** Stops or resumes reading, which pushes back on the peer. Messages already read are still delivered. */
+    /** Stops or resumes reading, which pushes back on the peer. Messages already read from an authenticated peer are still delivered. */
     void setReadEnabled(boolean isEnabled);
 
     /**
@@ -56,7 +56,7 @@ public interface Connection<M> {
         return false;
     }
 
-    /** Returns a counter that changes whenever input arrives, also a part of a message, or 0 if the transport has none. */
+    /** Returns a counter that changes whenever input arrives, also a part of a message, or 0 if the transport has none. Thread-safe. */
     default long getInputCounter() {
         return 0;
     }

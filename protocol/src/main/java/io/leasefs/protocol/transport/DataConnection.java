@@ -17,6 +17,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +56,8 @@ final class DataConnection<S extends Message, R extends Message> extends SocketC
     private @Nullable Runnable authenticationHandler;
 
     private int unauthenticatedFrameCount;
-    private long inputCounter;
+    private boolean isDecodingSuspended;
+    private final AtomicLong inputCounter = new AtomicLong();
 
     /** Wraps {@code channel}, which is registered with {@code loop} and need not be connected yet. */
     DataConnection(
@@ -105,7 +107,7 @@ final class DataConnection<S extends Message, R extends Message> extends SocketC
 
     @Override
     public long getInputCounter() {
-        return inputCounter;
+        return inputCounter.get();
     }
 
     @Override
@@ -117,6 +119,10 @@ final class DataConnection<S extends Message, R extends Message> extends SocketC
     public void setReadEnabled(boolean isEnabled) {
         if (!isClosed()) {
             channel.config().setAutoRead(isEnabled);
+            if (isEnabled && isDecodingSuspended) {
+                isDecodingSuspended = false;
+                loop.tryExecute(this::decodeFrames);
+            }
         }
     }
 
@@ -190,7 +196,10 @@ final class DataConnection<S extends Message, R extends Message> extends SocketC
         try {
             boolean hasProgress = verifyHandshake();
             while (hasProgress && !isClosed()) {
-                hasProgress = decodeFrame();
+                // The owner may be about to authenticate the peer, which lifts the limits on the next frames.
+                isDecodingSuspended =
+                        authenticationHandler != null && !channel.config().isAutoRead();
+                hasProgress = !isDecodingSuspended && decodeFrame();
             }
         } catch (LeaseFsException error) {
             failConnection(error);
@@ -288,7 +297,7 @@ final class DataConnection<S extends Message, R extends Message> extends SocketC
 
         @Override
         public void channelRead(ChannelHandlerContext context, Object buffer) {
-            inputCounter++;
+            inputCounter.incrementAndGet();
             receiveBuffer.receiveBytes((ByteBuf) buffer, frameDecoder);
         }
 

@@ -30,7 +30,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The contract of a connection, which both planes must meet with and without TLS. */
 @ParameterizedClass
-@CsvSource({"CONTROL, false", "CONTROL, true", "DATA, false", "DATA, true"})
+@CsvSource({
+    "CONTROL, false, false",
+    "CONTROL, true, false",
+    "DATA, false, false",
+    "DATA, true, false",
+    "DATA, false, true",
+    "DATA, true, true"
+})
 final class ConnectionTest {
     @Parameter(0)
     Plane plane;
@@ -38,11 +45,17 @@ final class ConnectionTest {
     @Parameter(1)
     boolean hasTls;
 
+    @Parameter(2)
+    boolean isOffloaded;
+
     private LoopbackFixture fixture;
 
     @BeforeEach
     void startServer() throws IOException {
         fixture = new LoopbackFixture(plane, hasTls);
+        if (isOffloaded) {
+            fixture.startOffloading();
+        }
     }
 
     @AfterEach
@@ -259,11 +272,12 @@ final class ConnectionTest {
     }
 
     /** Sends 128 MiB, which exceeds every buffer between the two ends, only while the connection is writable. */
-    private static void verifyBackPressure(Endpoint sender, Endpoint receiver) throws InterruptedException {
+    private void verifyBackPressure(Endpoint sender, Endpoint receiver) throws InterruptedException {
         int messageCount = 2048;
         int paddingBytes = 64 << 10;
         var sentCount = new AtomicInteger();
         receiver.runOnLoop(() -> receiver.connection.setReadEnabled(false));
+        callOnLoop(fixture.socketLoop, () -> true);
         sender.writableAction = () -> {
             while (sentCount.get() < messageCount && sender.connection.isWritable()) {
                 sender.connection.send(createMessage(sentCount.getAndIncrement(), paddingBytes));

@@ -7,6 +7,8 @@ import com.google.protobuf.BytesValue;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;
 import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.runtime.Network;
+import io.leasefs.protocol.runtime.OffloadingNetwork;
 import io.leasefs.protocol.runtime.Protocol;
 import io.leasefs.protocol.runtime.Protocol.Plane;
 import io.leasefs.protocol.wire.Failure;
@@ -32,9 +34,10 @@ final class LoopbackFixture implements AutoCloseable {
     private static final Queue<PortRange> RESERVED_PORTS = new ConcurrentLinkedQueue<>();
 
     final BlockingQueue<Throwable> uncaughtExceptions = new LinkedBlockingQueue<>();
-    final EventLoopPool pool = new EventLoopPool("test", 2, (thread, error) -> uncaughtExceptions.add(error));
+    final EventLoopPool pool = new EventLoopPool("test", 3, (thread, error) -> uncaughtExceptions.add(error));
     final EventLoop clientLoop = pool.getLoops().get(0);
     final EventLoop serverLoop = pool.getLoops().get(1);
+    final EventLoop socketLoop = pool.getLoops().get(2);
     final SocketNetwork clientNetwork;
     final TransportSecurity serverSecurity;
     final TransportSecurity clientSecurity;
@@ -45,6 +48,7 @@ final class LoopbackFixture implements AutoCloseable {
 
     SocketNetwork serverNetwork;
     volatile boolean authenticatesPeers = true;
+    private boolean isOffloading;
 
     /** A binding of a port. */
     interface Binder {
@@ -117,7 +121,7 @@ final class LoopbackFixture implements AutoCloseable {
             serverNetwork.close();
         }
         serverNetwork = new SocketNetwork(CLUSTER_ID, serverSecurity, handshakeTimeoutMillis);
-        serverNetwork.listen(protocol, () -> serverLoop, connection -> {
+        wrapNetwork(serverNetwork).listen(protocol, () -> serverLoop, connection -> {
             var endpoint = new Endpoint(serverLoop);
             endpoint.connection = connection;
             if (authenticatesPeers) {
@@ -133,14 +137,24 @@ final class LoopbackFixture implements AutoCloseable {
         }
     }
 
+    /** Moves the sockets of later connections to {@link #socketLoop}. */
+    void startOffloading() throws IOException {
+        isOffloading = true;
+        startServer(address);
+    }
+
+    private Network wrapNetwork(SocketNetwork network) {
+        return isOffloading ? new OffloadingNetwork(network, List.of(socketLoop)) : network;
+    }
+
     Endpoint connectClient() {
         return connectClient(clientNetwork, protocol, address);
     }
 
     Endpoint connectClient(SocketNetwork network, Protocol<BytesValue, BytesValue> clientProtocol, String target) {
         var endpoint = new Endpoint(clientLoop);
-        endpoint.connection =
-                callOnLoop(clientLoop, () -> network.connect(clientProtocol, target, clientLoop, endpoint));
+        endpoint.connection = callOnLoop(
+                clientLoop, () -> wrapNetwork(network).connect(clientProtocol, target, clientLoop, endpoint));
         return endpoint;
     }
 

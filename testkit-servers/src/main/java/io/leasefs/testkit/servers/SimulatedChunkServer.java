@@ -147,6 +147,7 @@ public final class SimulatedChunkServer extends SimulatedNode {
         var server = new ChunkServer(
                 loop,
                 List.of(process.createLoop()),
+                disks.size() > 1 ? List.of(process.createLoop(), process.createLoop()) : List.of(),
                 process,
                 process.getAllocator(),
                 process.attachDisks(disks),
