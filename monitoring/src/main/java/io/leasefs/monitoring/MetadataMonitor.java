@@ -1,5 +1,6 @@
 package io.leasefs.monitoring;
 
+import io.leasefs.protocol.wire.RepairStatus;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -148,6 +149,22 @@ public final class MetadataMonitor implements NodeMonitor {
                         Integer.toString(replicaCount));
             }
         }
+        RepairStatus repair = storage.getRepair();
+        for (RepairStatus.Wait wait : EnumSet.range(RepairStatus.Wait.REPORTS, RepairStatus.Wait.OFFLINE_DISK)) {
+            samples.addGauge(
+                    "cluster_repair_waiting",
+                    "Whether repair waits for this reason.",
+                    repair.getWait() == wait ? 1 : 0,
+                    "reason",
+                    Ascii.toLowerCase(wait.name()));
+        }
+        samples.addGauge("cluster_headroom_bytes", "The raw space that repair leaves for feeds.", repair.getHeadroomBytes());
+        if (storage.hasSecondsUntilFull()) {
+            samples.addGauge(
+                    "cluster_time_until_full_seconds", "The forecast at the recent net rate.", storage.getSecondsUntilFull());
+        }
+        samples.addGauge("cluster_running_copies", "Unfinished copy commands.", repair.getRunningCopyCount());
+        samples.addCounter("cluster_copied_bytes", "The bytes of finished copies.", repair.getCopiedBytes());
         samples.addGauge("cluster_stuck_recoveries", "Lease recoveries that wait.", storage.getStuckRecoveryCount());
         samples.addGauge("cluster_pending_deletes", "Unfinished replica deletions.", storage.getPendingDeleteCount());
         samples.addCounter("cluster_recoveries", "Started lease recoveries.", storage.getStartedRecoveryCount());
@@ -162,6 +179,12 @@ public final class MetadataMonitor implements NodeMonitor {
                 "Registered chunk servers.",
                 EnumSet.range(ChunkServerStatus.State.LIVE, ChunkServerStatus.State.DEAD),
                 Lists.transform(servers, ChunkServerStatus::getState));
+        samples.addGauge(
+                "cluster_unstable_chunk_servers",
+                "Chunk servers that flap or are persistently slow.",
+                servers.stream()
+                        .filter(server -> server.getIsFlapping() || server.getIsPersistentlySlow())
+                        .count());
         List<ChunkServerStatus> liveServers = servers.stream()
                 .filter(server -> server.getState() == ChunkServerStatus.State.LIVE)
                 .toList();

@@ -157,6 +157,13 @@ final class FaultInjector {
                 node.pauseProcess();
                 yield node::resumeProcess;
             }
+            case FLAPPING -> {
+                long endNanos = scheduler.getNanoTime() + duration.toNanos();
+                scheduleOutage(scheduler.drawChance(0.7) ? FaultKind.CRASH : FaultKind.PAUSE, node, 0, endNanos);
+                yield () -> {};
+            }
+            case CLUSTER_FULL -> shrinkDisks();
+            case REPAIR_CONTROL -> operator.restrictRepair(scheduler.drawChance(0.5));
             case PARTITION, ONE_WAY_PARTITION -> partitionNode(node, kind == FaultKind.PARTITION)::removePartition;
             case ZONE_PARTITION -> cluster.isolateDomain(((SimulatedChunkServer) node).getZone())::removePartition;
             case CONNECTION_RESET -> {
@@ -200,6 +207,25 @@ final class FaultInjector {
             case ELECTION, LOG_ISOLATION, APPLY_STALL, PROPOSAL_LOSS, LOG_FULL, LOG_ROLLBACK ->
                 startLogFault(kind, (SimulatedMetadataServer) node, duration);
         };
+    }
+
+    private void scheduleOutage(FaultKind kind, SimulatedNode node, long delayNanos, long endNanos) {
+        if (scheduler.getNanoTime() + delayNanos < endNanos) {
+            scheduleWhileActive(delayNanos, () -> {
+                long outageNanos = scheduler.drawLogUniform(50_000_000, 3_000_000_000L);
+                injectFault(kind, node, Duration.ofNanos(outageNanos));
+                scheduleOutage(kind, node, outageNanos + scheduler.drawLogUniform(50_000_000, 2_000_000_000L), endNanos);
+            });
+        }
+    }
+
+    private Runnable shrinkDisks() {
+        long chunkSizeBytes = cluster.getOptions().metadataSettings().chunkSizeBytes();
+        List<SimulatedDisk> disks = cluster.getChunkServers().stream()
+                .flatMap(server -> server.getDisks().stream())
+                .toList();
+        disks.forEach(disk -> disk.limitFreeBytes(scheduler.getRandom().nextLong(16 * chunkSizeBytes)));
+        return () -> disks.forEach(SimulatedDisk::resetCapacity);
     }
 
     private Runnable degradeDisk(FaultKind kind, SimulatedChunkServer server, Duration duration) {

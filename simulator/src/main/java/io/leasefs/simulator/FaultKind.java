@@ -11,6 +11,8 @@ enum FaultKind {
     /** Cuts the power of a failure domain, of all chunk servers, of all metadata servers, or of all servers. */
     CORRELATED_POWER_LOSS(SimulatedChunkServer.class),
     PAUSE(SimulatedNode.class),
+    /** Restarts or pauses a server again and again, with short uptimes. */
+    FLAPPING(SimulatedChunkServer.class),
     PARTITION(SimulatedNode.class),
     /** Cuts a zone off, with its metadata servers. In a cluster without zones it cuts off a rack. */
     ZONE_PARTITION(SimulatedChunkServer.class),
@@ -21,6 +23,8 @@ enum FaultKind {
     PAYLOAD_BIT_FLIPS(SimulatedChunkServer.class),
     DISK_STALL(SimulatedChunkServer.class),
     DISK_FULL(SimulatedChunkServer.class),
+    /** Shrinks the disks of all servers, until each has room for a few chunks. */
+    CLUSTER_FULL(SimulatedChunkServer.class),
     FAILED_SYNC(SimulatedChunkServer.class),
     BIT_ROT(SimulatedChunkServer.class),
     DISK_FAILURE(SimulatedChunkServer.class),
@@ -34,6 +38,8 @@ enum FaultKind {
     DECOMMISSION(SimulatedChunkServer.class),
     /** Starts rebalancing again whenever it has ended. */
     REBALANCE(SimulatedChunkServer.class),
+    /** Pauses repair or lowers its rate, and later undoes that. */
+    REPAIR_CONTROL(SimulatedChunkServer.class),
     ELECTION(SimulatedMetadataServer.class),
     /** Cuts a member off from the other members only. If it leads, it keeps acting as a leader. */
     LOG_ISOLATION(SimulatedMetadataServer.class),

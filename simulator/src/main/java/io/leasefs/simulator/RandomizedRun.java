@@ -87,6 +87,7 @@ public final class RandomizedRun {
         for (SimulatedChunkServer server : cluster.getChunkServers()) {
             new ReplicaDurabilityChecker(server, budget).startChecking(cluster.getNetwork());
         }
+        new HeadroomChecker(cluster).startChecking();
         if (!faults.canSilenceClients()) {
             new LiveLeaseChecker(cluster).startChecking();
         }
@@ -118,6 +119,10 @@ public final class RandomizedRun {
             statistics.countEvent("excess damage scenarios, "
                     + ExcessDamageScenario.runScenario(
                             scheduler, cluster.getOptions().storeType()));
+        } else if (scheduler.drawChance(0.15)) {
+            cluster.getServers().forEach(SimulatedNode::cutPower);
+            DegradedClusterScenario.runScenario(scheduler);
+            statistics.countEvent("degraded cluster scenarios");
         }
     }
 

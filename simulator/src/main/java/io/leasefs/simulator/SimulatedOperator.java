@@ -1,5 +1,6 @@
 package io.leasefs.simulator;
 
+import io.leasefs.protocol.wire.RepairControl;
 import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.protocol.ClusterVersions;
@@ -19,7 +20,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.HashSet;
 import java.util.Set;
 
-/** Decommissions, recommissions and rebalances chunk servers, finalizes an upgrade, and repeats each command until the log agrees. */
+/** Decommissions, recommissions and rebalances chunk servers, restricts repair, finalizes an upgrade, and repeats each command until the log agrees. */
 final class SimulatedOperator implements ConnectionListener<MetadataResponse> {
     private static final long RETRY_INTERVAL_NANOS = 500_000_000;
 
@@ -29,6 +30,8 @@ final class SimulatedOperator implements ConnectionListener<MetadataResponse> {
     private final Set<String> decommissionedNames = new HashSet<>();
     private boolean isRebalanceRequested;
     private boolean isFinalizationRequested;
+    private RepairControl repairControl = RepairControl.getDefaultInstance();
+    private boolean controlsRepair;
 
     SimulatedOperator(SimulatedCluster cluster) {
         this(cluster, "operator");
@@ -51,6 +54,13 @@ final class SimulatedOperator implements ConnectionListener<MetadataResponse> {
     Runnable startRebalancing() {
         isRebalanceRequested = true;
         return () -> isRebalanceRequested = false;
+    }
+
+    /** Pauses repair, or else lowers its rate. Returns the action that undoes both. */
+    Runnable restrictRepair(boolean isPaused) {
+        controlsRepair = true;
+        repairControl = RepairControl.newBuilder().setIsPaused(isPaused).setBytesPerSecond(isPaused ? 0 : 16 << 10).build();
+        return () -> repairControl = RepairControl.newBuilder().setIsPaused(false).setBytesPerSecond(0).build();
     }
 
     void finalizeUpgrade() {
@@ -79,6 +89,9 @@ final class SimulatedOperator implements ConnectionListener<MetadataResponse> {
             cluster.findLeader()
                     .ifPresent(leader ->
                             sendCommand(leader, AdminRequest.newBuilder().setRebalanceBytesPerSecond(1 << 20)));
+        }
+        if (controlsRepair && !cluster.getCommittedState().getMaintenance().getRepairControl().equals(repairControl)) {
+            cluster.findLeader().ifPresent(leader -> sendCommand(leader, AdminRequest.newBuilder().setControlRepair(repairControl)));
         }
         for (ChunkServerRecord server :
                 cluster.getCommittedState().getChunkServers().getServers()) {

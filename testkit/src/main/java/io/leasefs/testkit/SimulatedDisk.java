@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * {@linkplain #attachDisk attach} it. A task's latency elapses before the task runs, so tasks never overlap.
  */
 public final class SimulatedDisk {
+    private static final long DEFAULT_CAPACITY_BYTES = 1L << 40;
+
     /** A call that changes the disk. */
     public record Operation(Type type, String path) {
         /** The method of {@link Disk} or its files. */
@@ -44,7 +46,7 @@ public final class SimulatedDisk {
     private final Scheduler scheduler;
     private final String name;
     private SimulatedDirectory root = new SimulatedDirectory();
-    private long capacityBytes = 1L << 40;
+    private long capacityBytes = DEFAULT_CAPACITY_BYTES;
     private long usedBytes;
     private long minLatencyNanos = 50_000;
     private long maxLatencyNanos = 2_000_000;
@@ -130,6 +132,15 @@ public final class SimulatedDisk {
 
     public void setCapacityBytes(long capacityBytes) {
         this.capacityBytes = capacityBytes;
+    }
+
+    /** Sets the capacity so that {@code freeBytes} remain, which includes the reserve of the chunk server. */
+    public void limitFreeBytes(long freeBytes) {
+        capacityBytes = Math.max(1, usedBytes + freeBytes);
+    }
+
+    public void resetCapacity() {
+        capacityBytes = DEFAULT_CAPACITY_BYTES;
     }
 
     /** While {@code isFull}, no file can be created or grow, whatever is deleted. */

@@ -97,6 +97,10 @@ public final class CommandProcessor {
         return copier.listCopyIds();
     }
 
+    long getCopyRateOverride() {
+        return copier.getRateOverride();
+    }
+
     /** Handles a command that has a term. */
     void processCommand(ReportConnection connection, ReportCommand command) {
         LeaderTerm acceptedTerm = volumes.getState().acceptedTerm();
@@ -137,6 +141,9 @@ public final class CommandProcessor {
 
         if (command.hasDecommissionId()) {
             pipelineService.setDecommissionId(command.getDecommissionId());
+        }
+        if (command.hasCopyBytesPerSecond()) {
+            copier.setRateOverride(command.getCopyBytesPerSecond());
         }
         for (SealReplica seal : command.getSealsList()) {
             pacedCommands.addCommand(

@@ -123,6 +123,7 @@ public final class ReportService {
         return volumes.describeUsage(pipelineService.getStatistics().getBytesPerSecond())
                 .setReceivingReplicaCount(pipelineService.getWriteStreamCount())
                 .addAllRunningCopyIds(commandProcessor.listRunningCopyIds())
+                .setCopyBytesPerSecond(commandProcessor.getCopyRateOverride())
                 .setReplicaCount(table.getReplicaCount())
                 .setDiskFailureCount(table.getDiskFailureCount())
                 .setCommitNanos(pipelineService.getRecentCommitNanos())

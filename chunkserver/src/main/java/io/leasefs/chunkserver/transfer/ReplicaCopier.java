@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver.transfer;
 
+import io.leasefs.chunkserver.volume.Volume;
 import io.leasefs.chunkserver.access.GrantVerifier;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.replica.ReplicaManager;
@@ -20,13 +21,13 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
-/** Runs the copies that this server receives. Together they get the configured rate. Confined to the server's loop. */
+/** Runs the copies that this server receives. Those to one disk share the configured rate. Confined to the server's loop. */
 public final class ReplicaCopier {
     /**
-     * The leader runs at most 16 copies per server. This bounds the buffers if the leader has abandoned many slow
+     * The leader runs at most 16 copies per disk. This bounds the buffers if the leader has abandoned many slow
      * copies that are still running.
      */
-    private static final int MAX_COPY_COUNT = 64;
+    private static final int MAX_COPIES_PER_DISK = 64;
 
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
 
@@ -36,10 +37,12 @@ public final class ReplicaCopier {
     final ReplicaManager replicaManager;
     final GrantVerifier grants;
     final ReadPool readPool;
-    final RateLimiter rateLimiter;
 
     private final Network network;
     private final Map<Long, CopyJob> jobsByCopyId = new LinkedHashMap<>();
+    private final Map<String, RateLimiter> limitersByDiskName = new LinkedHashMap<>();
+    private final long configuredBytesPerSecond;
+    private long overrideBytesPerSecond;
 
     public ReplicaCopier(
             EventLoop loop,
@@ -56,7 +59,26 @@ public final class ReplicaCopier {
         this.grants = grants;
         this.replicaManager = replicaManager;
         this.readPool = new ReadPool(loop, network, READ_TIMEOUT);
-        this.rateLimiter = new RateLimiter(loop, bytesPerSecond);
+        this.configuredBytesPerSecond = bytesPerSecond;
+    }
+
+    /** Returns the rate that replaces the configured one, or 0. */
+    public long getRateOverride() {
+        return overrideBytesPerSecond;
+    }
+
+    /** Applies to the running copies too. 0 restores the configured rate. */
+    public void setRateOverride(long bytesPerSecond) {
+        overrideBytesPerSecond = bytesPerSecond;
+        limitersByDiskName.values().forEach(limiter -> limiter.setRate(getBytesPerSecond()));
+    }
+
+    RateLimiter getRateLimiter(Volume volume) {
+        return limitersByDiskName.computeIfAbsent(volume.getName(), _ -> new RateLimiter(loop, getBytesPerSecond()));
+    }
+
+    private long getBytesPerSecond() {
+        return overrideBytesPerSecond > 0 ? overrideBytesPerSecond : configuredBytesPerSecond;
     }
 
     /** Starts a copy, or joins the unfinished one with the same copy id. The future never fails. */
@@ -66,9 +88,9 @@ public final class ReplicaCopier {
             return unfinishedJob.result;
         }
         var job = new CopyJob(this, command);
-        if (jobsByCopyId.size() >= MAX_COPY_COUNT) {
+        if (jobsByCopyId.size() >= MAX_COPIES_PER_DISK * volumes.getDiskCount()) {
             job.failCopy(LeaseFsException.createFailure(
-                    ErrorCode.UNAVAILABLE, "the server already has %d unfinished copies", MAX_COPY_COUNT));
+                    ErrorCode.UNAVAILABLE, "the server already has %d unfinished copies", jobsByCopyId.size()));
             return job.result;
         }
         jobsByCopyId.put(command.getCopyId(), job);

@@ -255,6 +255,7 @@ public final class VolumeSet {
             // A failing disk adds no capacity: it would appear full, and the leader would purge the trash.
             if (volume.isHealthy()) {
                 usage.setCapacityBytes(usage.getCapacityBytes() + volume.getCapacityBytes())
+                        .setWorkingDiskCount(usage.getWorkingDiskCount() + 1)
                         .setUsedBytes(usage.getUsedBytes() + volume.getUsedBytes())
                         .setAvailableBytes(usage.getAvailableBytes() + volume.getAvailableBytes())
                         .setMaxDiskAvailableBytes(

@@ -22,6 +22,7 @@ import picocli.CommandLine.Parameters;
             RestoreCommand.class,
             SalvageCommand.class,
             AdminCommand.ResumeExpiryCommand.class,
+            RepairCommand.class,
             RebalanceCommand.class,
             DismissFeedsCommand.class,
             ForgetGatewayCommand.class,

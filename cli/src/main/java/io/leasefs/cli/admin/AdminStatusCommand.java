@@ -4,7 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import com.google.common.collect.ImmutableMap;
-import io.leasefs.cli.common.ByteCounts;
+import io.leasefs.protocol.config.ByteCounts;
 import io.leasefs.cli.common.StandardOutput;
 import io.leasefs.metadata.overview.Diagnosis;
 import io.leasefs.protocol.wire.ChunkServerStatus;
@@ -131,7 +131,9 @@ final class AdminStatusCommand extends ConnectedCommand {
                     Ascii.toLowerCase(server.getState().name()
                             + (server.getDecommission() == ChunkServerStatus.Decommission.IN_SERVICE
                                     ? ""
-                                    : "," + server.getDecommission().name())),
+                                    : "," + server.getDecommission().name())
+                            + (server.getIsFlapping() ? ",flapping" : "")
+                            + (server.getIsPersistentlySlow() ? ",slow" : "")),
                     Long.toString(server.getReplicaCount()),
                     ByteCounts.formatRounded(server.getUsedBytes()),
                     ByteCounts.formatRounded(server.getAvailableBytes()),
@@ -209,6 +211,8 @@ final class AdminStatusCommand extends ConnectedCommand {
         json.writeStringField("state", Ascii.toLowerCase(server.getState().name()));
         json.writeStringField(
                 "decommission", Ascii.toLowerCase(server.getDecommission().name()));
+        json.writeBooleanField("flapping", server.getIsFlapping());
+        json.writeBooleanField("slow", server.getIsPersistentlySlow());
         json.writeNumberField("replica_count", server.getReplicaCount());
         json.writeNumberField("capacity_bytes", server.getCapacityBytes());
         json.writeNumberField("used_bytes", server.getUsedBytes());
@@ -233,7 +237,7 @@ final class AdminStatusCommand extends ConnectedCommand {
                 .put("open_file_count", status.getOpenFileCount())
                 .put("recovering_file_count", storage.getRecoveringFileCount())
                 .put("session_count", status.getSessionCount())
-                .put("under_replicated_chunk_count", storage.getUnderReplicatedChunkCount())
+                .putAll(RepairCommand.getFields(storage))
                 .put("missing_chunk_count", storage.getMissingChunkCount())
                 .put("pending_delete_count", storage.getPendingDeleteCount())
                 .put("unknown_replica_count", storage.getUnknownReplicaCount())

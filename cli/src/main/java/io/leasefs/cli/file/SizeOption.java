@@ -1,6 +1,6 @@
 package io.leasefs.cli.file;
 
-import io.leasefs.cli.common.ByteCounts;
+import io.leasefs.protocol.config.ByteCounts;
 import picocli.CommandLine.Option;
 
 /** The {@code -h} option. */

@@ -1,7 +1,7 @@
 package io.leasefs.cli.file;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.leasefs.cli.common.ByteCounts;
+import io.leasefs.protocol.config.ByteCounts;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

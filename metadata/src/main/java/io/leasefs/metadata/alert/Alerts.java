@@ -1,5 +1,6 @@
 package io.leasefs.metadata.alert;
 
+import io.leasefs.protocol.wire.StorageStatusOrBuilder;
 import io.leasefs.protocol.wire.Alert;
 import java.util.List;
 
@@ -15,6 +16,13 @@ public final class Alerts {
                 .setCause(cause)
                 .setRemedy(remedy)
                 .build();
+    }
+
+    /** Returns a sentence with a leading space, or an empty string if the status has no forecast. */
+    public static String describeTimeUntilFull(StorageStatusOrBuilder storage) {
+        return storage.hasSecondsUntilFull()
+                ? " At the recent rate the cluster is full in %.1f hours.".formatted(storage.getSecondsUntilFull() / 3600.0)
+                : "";
     }
 
     public static String joinNames(List<String> names) {

@@ -1,5 +1,6 @@
 package io.leasefs.metadata.lifecycle;
 
+import io.leasefs.metadata.repair.SpaceBudget;
 import io.leasefs.metadata.storage.ClusterSpace;
 import io.leasefs.protocol.Protocols;
 import java.util.function.Supplier;
@@ -54,13 +55,13 @@ final class ShortageEstimator {
 
     private boolean isNearlyFull(ClusterSpace space) {
         double headroomBytes =
-                ClusterSpace.computeHeadroomBytes(space.serverCount(), space.capacityBytes(), chunkSizeBytes);
-        return space.availableBytes() < headroomBytes
+                SpaceBudget.computeMinHeadroomBytes(space.serverCount(), space.capacityBytes(), chunkSizeBytes);
+        return space.availableBytes() < Math.max(headroomBytes, space.capacityBytes() * space.repairFraction())
                 || space.writableServerCount() < Math.min(space.serverCount(), Protocols.REPLICA_COUNT);
     }
 
     private double computeMinHeadroomBytes(ClusterSpace space) {
-        return ClusterSpace.computeHeadroomBytes(space.serverCount(), 0, chunkSizeBytes);
+        return SpaceBudget.computeMinHeadroomBytes(space.serverCount(), 0, chunkSizeBytes);
     }
 
     private void updateConsumptionRate(ClusterSpace space, long clockMillis) {

@@ -1,5 +1,7 @@
 package io.leasefs.metadata.liveness;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import static io.leasefs.metadata.alert.Alerts.createAlert;
 import static io.leasefs.metadata.alert.Alerts.joinNames;
 
@@ -39,6 +41,8 @@ public final class ServerMonitor {
      */
     private static final long MAX_ABSENCE_THRESHOLD_NANOS = 5_000_000_000L;
 
+    private static final long MIN_STABILITY_PERIOD_NANOS = 10_000_000_000L;
+
     /** A check visits every server and delays edits meanwhile, so a large cluster is checked less often. */
     private static final long CHECK_INTERVAL_NANOS_PER_SERVER = 300_000;
 
@@ -47,7 +51,13 @@ public final class ServerMonitor {
     private final long deadTimeoutNanos;
     private final long holdTimeoutNanos;
     private final long absenceThresholdNanos;
+    private final long startNanos;
     private final Long2LongOpenHashMap lastLiveNanos = new Long2LongOpenHashMap();
+    private final StabilityMonitor stability;
+
+    /** The members that have been live in this term. A report stays in the index until the next one is complete. */
+    private final LongSet reportedStorageIds = new LongOpenHashSet();
+
     private final Set<String> namesWithPendingEdit = new HashSet<>();
     private final List<String> duplicateNames = new ArrayList<>();
     private final List<ChunkServerRecord> absentServers = new ArrayList<>();
@@ -62,9 +72,11 @@ public final class ServerMonitor {
         holdTimeoutNanos =
                 Math.max(deadTimeoutNanos, settings.partitionHoldTimeout().toNanos());
         absenceThresholdNanos = Math.min(deadTimeoutNanos / 2, MAX_ABSENCE_THRESHOLD_NANOS);
+        stability = new StabilityMonitor(scope, Math.max(deadTimeoutNanos, MIN_STABILITY_PERIOD_NANOS));
+        startNanos = scope.getNanos();
     }
 
-    /** Returns whether all members have been live at once in this term. */
+    /** Returns whether each member has been live in this term, although not necessarily at the same time. */
     public boolean isViewComplete() {
         return isViewComplete;
     }
@@ -72,6 +84,7 @@ public final class ServerMonitor {
     /** Restarts the timeout of a server whose record has changed. */
     public void resetTimeout(long storageId) {
         lastLiveNanos.remove(storageId);
+        reportedStorageIds.remove(storageId);
     }
 
     public void checkServers() {
@@ -81,10 +94,10 @@ public final class ServerMonitor {
         nextCheckNanos = scope.getNanos() + registrations.getServers().size() * CHECK_INTERVAL_NANOS_PER_SERVER;
         duplicateNames.clear();
         scope.directory().getServers().forEach(this::registerServer);
+        stability.observeServers();
 
         long nowNanos = scope.getNanos();
         int memberCount = 0;
-        int liveCount = 0;
         absentServers.clear();
         for (ChunkServerRecord server : registrations.getServers()) {
             if (server.getIsDead()) {
@@ -92,7 +105,7 @@ public final class ServerMonitor {
             }
             memberCount++;
             if (getState(server) == ChunkServerStatus.State.LIVE) {
-                liveCount++;
+                reportedStorageIds.add(server.getStorageId());
                 lastLiveNanos.put(server.getStorageId(), nowNanos);
             } else if (!server.hasMaintenance()
                     && nowNanos - lastLiveNanos.computeIfAbsent(server.getStorageId(), _ -> nowNanos)
@@ -100,12 +113,13 @@ public final class ServerMonitor {
                 absentServers.add(server);
             }
         }
-        if (!isViewComplete && liveCount == memberCount) {
+        if (!isViewComplete && listUnreportedServers().isEmpty()) {
             LOG.info("The view is complete, with {} chunk servers", memberCount);
             isViewComplete = true;
         }
-        if (absentServers.size() >= HOLD_MIN_SERVER_COUNT
-                && absentServers.size() * 100 >= memberCount * HOLD_MIN_PERCENT) {
+        long absentCount = absentServers.stream().filter(this::suggestsPartition).count();
+        if (absentCount >= HOLD_MIN_SERVER_COUNT
+                && absentCount * 100 >= memberCount * HOLD_MIN_PERCENT) {
             // Servers do not return from a partition at the same instant, so the hold outlasts it.
             holdEndNanos = nowNanos + absenceThresholdNanos;
         }
@@ -117,6 +131,18 @@ public final class ServerMonitor {
                 LOG.warn("Declaring chunk server {} dead", server.getName());
             }
         }
+    }
+
+    /** A flapping server counts only once it stays away, which is still before any server of a partition is declared dead. */
+    private boolean suggestsPartition(ChunkServerRecord absentServer) {
+        return !stability.isFlapping(absentServer.getStorageId())
+                || scope.getNanos() - lastLiveNanos.get(absentServer.getStorageId()) > deadTimeoutNanos / 2;
+    }
+
+    private List<ChunkServerRecord> listUnreportedServers() {
+        return registrations.getServers().stream()
+                .filter(server -> !server.getIsDead() && !reportedStorageIds.contains(server.getStorageId()))
+                .toList();
     }
 
     public ChunkServerStatus.State getState(ChunkServerRecord server) {
@@ -134,23 +160,21 @@ public final class ServerMonitor {
         registrations.getServers().stream()
                 .sorted(Comparator.comparing(ChunkServerRecord::getName))
                 .forEach(server -> status.getStorageBuilder().addServers(describeServer(server)));
+        stability.describeStability(status);
         List<String> awaitedNames =
                 absentServers.stream().map(ChunkServerRecord::getName).toList();
         status.getStorageBuilder().setIsViewComplete(isViewComplete);
         String remedy = "Restore those servers, or run `leasefs admin declare-dead` to replace their replicas now.";
         // A server in maintenance is never absent, but a new leader lacks its report all the same.
-        List<String> unreportedNames = isViewComplete
-                ? List.of()
-                : registrations.getServers().stream()
-                        .filter(server -> server.hasMaintenance() && getState(server) == ChunkServerStatus.State.SILENT)
-                        .map(ChunkServerRecord::getName)
-                        .toList();
-        if (!isViewComplete && !(awaitedNames.isEmpty() && unreportedNames.isEmpty())) {
+        List<String> unreportedNames = listUnreportedServers().stream()
+                .filter(server -> scope.getNanos() - startNanos > absenceThresholdNanos
+                        || (server.hasMaintenance() && getState(server) == ChunkServerStatus.State.SILENT))
+                .map(ChunkServerRecord::getName)
+                .toList();
+        if (!isViewComplete && !unreportedNames.isEmpty()) {
             status.addAlerts(createAlert(
                     "view_incomplete",
-                    "Deletion and re-replication wait for the reports of "
-                            + joinNames(Stream.concat(awaitedNames.stream(), unreportedNames.stream())
-                                    .toList()) + ".",
+                    "Deletion and re-replication wait for the reports of " + joinNames(unreportedNames) + ".",
                     remedy));
         }
         if (scope.getNanos() < holdEndNanos && !awaitedNames.isEmpty()) {

@@ -18,13 +18,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Ranks the servers for one writer's next pipeline. Each penalty outweighs all lower ones together. */
 final class PipelineConstraints {
-    private static final int CUT_OFF_PENALTY = 1 << 15;
-    private static final int HUNG_PENALTY = 1 << 14;
-    private static final int SUSPECT_PENALTY = 1 << 13;
-    private static final int RACK_WITH_SILENT_SERVERS_PENALTY = 1 << 12;
-    private static final int ZONE_WITH_SILENT_RACKS_PENALTY = 1 << 11;
-    private static final int ONE_ZONE_PENALTY = 1 << 10;
-    private static final int OMITTED_ZONE_PENALTY = 1 << 9;
+    private static final int CUT_OFF_PENALTY = 1 << 16;
+    private static final int HUNG_PENALTY = 1 << 15;
+    private static final int SUSPECT_PENALTY = 1 << 14;
+    private static final int RACK_WITH_SILENT_SERVERS_PENALTY = 1 << 13;
+    private static final int ZONE_WITH_SILENT_RACKS_PENALTY = 1 << 12;
+    private static final int ONE_ZONE_PENALTY = 1 << 11;
+    private static final int OMITTED_ZONE_PENALTY = 1 << 10;
+    private static final int UNSTABLE_PENALTY = 1 << 9;
     private static final int RACK_IN_PIPELINE_PENALTY = 1 << 8;
     private static final int RACK_WITH_ONE_SILENT_SERVER_PENALTY = 1 << 7;
     private static final int ZONE_WITH_ONE_SILENT_RACK_PENALTY = 1 << 6;
@@ -107,6 +108,7 @@ final class PipelineConstraints {
         return silencePenalty
                 + (candidate.isCutOff() ? CUT_OFF_PENALTY : 0)
                 + (candidate.isHung() ? HUNG_PENALTY : 0)
+                + (candidate.isUnstable() ? UNSTABLE_PENALTY : 0)
                 + (candidate.isSlow() ? SLOW_PENALTY : 0)
                 + (suspectIds.contains(storageId) ? SUSPECT_PENALTY : 0)
                 + (omittedZone != null && omittedZone.contains(rack) ? OMITTED_ZONE_PENALTY : 0)

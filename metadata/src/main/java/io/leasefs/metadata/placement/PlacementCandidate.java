@@ -30,6 +30,11 @@ public interface PlacementCandidate {
         return false;
     }
 
+    /** Returns whether the server is flapping, or has been slow for most of the recent time. */
+    default boolean isUnstable() {
+        return false;
+    }
+
     /** Returns the available share of the server's capacity, from 0 to 1. */
     double getAvailableFraction();
 }

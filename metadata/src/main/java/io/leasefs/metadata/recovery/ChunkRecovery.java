@@ -1,5 +1,6 @@
 package io.leasefs.metadata.recovery;
 
+import io.leasefs.metadata.repair.CopyPriority;
 import io.leasefs.metadata.repair.CopyAttempts;
 import io.leasefs.metadata.repair.CopyRequest;
 import io.leasefs.metadata.repair.CopyScheduler;
@@ -255,6 +256,7 @@ final class ChunkRecovery {
                 .setPipelineId(pipelineId)
                 .build();
         copies.tryStartCopy(
+                CopyPriority.URGENT,
                 new CopyRequest(command, sources, List.of(), listHolders(seal), excludedServers),
                 copyAttempts,
                 target -> {

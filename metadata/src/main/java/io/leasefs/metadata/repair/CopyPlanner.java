@@ -1,5 +1,6 @@
 package io.leasefs.metadata.repair;
 
+import io.leasefs.protocol.wire.RepairStatus;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.leasefs.metadata.namespace.FileInode;
@@ -24,7 +25,6 @@ final class CopyPlanner {
 
     private final LeaderScope scope;
     private final BooleanSupplier isViewComplete;
-    private final BooleanSupplier hasSpaceToDrain;
     private final RepairQueue queue;
     private final PendingDeletes deletes;
     private final SourceRetention retention;
@@ -34,14 +34,12 @@ final class CopyPlanner {
     CopyPlanner(
             LeaderScope scope,
             BooleanSupplier isViewComplete,
-            BooleanSupplier hasSpaceToDrain,
             RepairQueue queue,
             PendingDeletes deletes,
             CopyScheduler copies,
             Runnable onCopyEnd) {
         this.scope = scope;
         this.isViewComplete = isViewComplete;
-        this.hasSpaceToDrain = hasSpaceToDrain;
         this.queue = queue;
         this.deletes = deletes;
         this.retention = new SourceRetention(scope, deletes);
@@ -82,17 +80,20 @@ final class CopyPlanner {
         if (level == Protocols.REPLICA_COUNT - 1 && chunk.hasLaggingReplica()) {
             level = RepairQueue.RECOVERED_LEVEL;
         }
-        boolean isDrainOnly = holders.size() + drainingCount >= chunk.requiredCount;
-        if (needsCopy
-                && level == Protocols.REPLICA_COUNT - 1
-                && (scope.directory().getOfflineDisks().isReplicaAwaited(chunkId)
-                        || (isDrainOnly && !hasSpaceToDrain.getAsBoolean()))) {
-            queue.putChunk(chunkId, RepairQueue.OFFLINE_DISK_LEVEL, nowNanos);
-            return;
+        boolean isDrainOnly = holders.size() + drainingCount >= chunk.requiredCount && !needsOtherDomain;
+        if (needsCopy && level == Protocols.REPLICA_COUNT - 1) {
+            if (scope.directory().getOfflineDisks().isReplicaAwaited(chunkId)) {
+                copies.recordWait(RepairStatus.Wait.OFFLINE_DISK);
+                queue.putChunk(chunkId, RepairQueue.OFFLINE_DISK_LEVEL, nowNanos);
+                return;
+            }
+            level = isDrainOnly ? RepairQueue.DRAIN_LEVEL : level;
         }
         entry = queue.putChunk(chunkId, needsCopy ? level : RepairQueue.WATCH_LEVEL, nowNanos);
         if (needsCopy && mayCopy && entry != null && entry.copyAttempts.isReady(nowNanos)) {
-            startCopy(chunkId, chunk, holders, entry.copyAttempts);
+            CopyPriority priority =
+                    level <= 1 ? CopyPriority.URGENT : isDrainOnly ? CopyPriority.BACKGROUND : CopyPriority.REPAIR;
+            startCopy(priority, chunkId, chunk, holders, entry.copyAttempts);
         }
     }
 
@@ -123,7 +124,7 @@ final class CopyPlanner {
                         .hasCandidateOtherThan(holders.getFirst().getServer())) {
             return false;
         }
-        startCopy(chunkId, chunk, holders, attempts);
+        startCopy(CopyPriority.URGENT, chunkId, chunk, holders, attempts);
         return true;
     }
 
@@ -162,12 +163,13 @@ final class CopyPlanner {
         List<ServerState> excludedServers =
                 replicas.stream().map(replica -> replica.stream().getServer()).toList();
         copies.tryStartCopy(
+                CopyPriority.URGENT,
                 new CopyRequest(command.build(), sources, List.of(), holders, excludedServers),
                 attempts,
                 _ -> onCopyEnd.run());
     }
 
-    private void startCopy(ChunkId chunkId, SealedChunkState chunk, List<ReportStream> holders, CopyAttempts attempts) {
+    private void startCopy(CopyPriority priority, ChunkId chunkId, SealedChunkState chunk, List<ReportStream> holders, CopyAttempts attempts) {
         List<Source> currentSources = Stream.concat(chunk.currentHolders.stream(), chunk.drainingHolders.stream())
                 .filter(ReportStream::isResponsive)
                 .map(holder -> new Source(holder.getServer(), chunkId.chunkIndex(), chunk.version))
@@ -194,6 +196,7 @@ final class CopyPlanner {
             }
         }
         copies.tryStartCopy(
+                priority,
                 new CopyRequest(
                         chunk.createCopyCommand(chunkId),
                         isRebuild ? partialSources : currentSources,

@@ -1,5 +1,12 @@
 package io.leasefs.metadata.repair;
 
+import io.leasefs.protocol.wire.StorageStatus;
+import io.leasefs.protocol.wire.RepairStatus.Wait;
+import io.leasefs.protocol.wire.RepairControl;
+import java.util.function.Predicate;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.Map;
 import com.google.common.collect.Iterables;
 import io.leasefs.metadata.repair.CopyRequest.Source;
 import io.leasefs.metadata.report.LeaderScope;
@@ -22,34 +29,84 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Chooses the source and the target of each copy, and limits how many copies run at once. A copy takes one slot on its
- * source, one on its target and one in the cluster's {@link CopyWindow}. The leader limits no byte rate: each target
- * shares its own {@code copy.rate} among its copies.
+ * Chooses the source and the target of each copy, and limits the copies by {@link CopyPriority}, space and number. A copy takes
+ * one slot on its source, one on its target and one in the cluster's {@link CopyWindow}. A server's slots are proportional to
+ * its disks. The leader limits no byte rate: each target disk shares {@code copy.rate} among its copies.
  *
- * <p>A fenced copy blocks a lease recovery or saves the rest of a chunk, so it may use further slots on a server. The
- * window holds back neither such a copy nor the repair of a chunk that has only one source left.
+ * <p>An urgent copy may use further slots, so it never waits for the end of another. The window holds back neither a fenced
+ * copy, which blocks a lease recovery or saves the rest of a chunk, nor the copy of a chunk that has only one source left.
  */
 public final class CopyScheduler {
     private static final Logger LOG = LoggerFactory.getLogger(CopyScheduler.class);
 
-    private static final int SLOTS_PER_SERVER = 4;
-    private static final int URGENT_SLOTS_PER_SERVER = 16;
+    private static final int SLOTS_PER_DISK = 4;
+    private static final int URGENT_SLOTS_PER_DISK = 6;
+    private static final int FENCED_SLOTS_PER_DISK = 16;
     private static final long MIN_TIMEOUT_NANOS = 20_000_000_000L;
     private static final long TIMEOUT_NANOS_PER_BYTE = 500;
+
+    /** Exceeds the interval between two visits of a waiting chunk. */
+    private static final long WAIT_EXPIRY_NANOS = 1_000_000_000L;
 
     private final LeaderScope scope;
     private final Long2ObjectLinkedOpenHashMap<Copy> copiesById = new Long2ObjectLinkedOpenHashMap<>();
     private final Long2IntOpenHashMap usedSlotsByStorageId = new Long2IntOpenHashMap();
     private final CopyWindow window = new CopyWindow();
+    private final SpaceBudget budget;
+
+    /** Until when each reason counts for which a copy that adds redundancy has not started. */
+    private final Map<Wait, Long> expiryNanosByWait = new EnumMap<>(Wait.class);
+
     private long nextWindowUpdateNanos;
     private long issuedCount;
+    private long copiedBytes;
+    private long repairedBytes;
 
     public CopyScheduler(LeaderScope scope) {
         this.scope = scope;
+        budget = new SpaceBudget(scope);
     }
 
-    public long getIssuedCount() {
-        return issuedCount;
+    public SpaceBudget getBudget() {
+        return budget;
+    }
+
+    /** Returns the bytes that copies have added in this term, without those that only moved a replica. */
+    public long getRepairedBytes() {
+        return repairedBytes;
+    }
+
+    /** Returns the first reason for which a copy that adds redundancy has recently not started. */
+    public Wait getWait() {
+        return expiryNanosByWait.entrySet().stream()
+                .filter(entry -> scope.getNanos() < entry.getValue())
+                .map(Map.Entry::getKey)
+                .findFirst()
+                .orElse(Wait.NONE);
+    }
+
+    void recordWait(Wait wait) {
+        expiryNanosByWait.put(wait, scope.getNanos() + WAIT_EXPIRY_NANOS);
+    }
+
+    void describeCopies(StorageStatus.Builder storage) {
+        storage.setIssuedCopyCount(issuedCount)
+                .getRepairBuilder()
+                .setControl(getControl())
+                .setWait(getWait())
+                .setHeadroomBytes((long) budget.getHeadroomBytes())
+                .setRunningCopyCount(copiesById.size())
+                .setCopiedBytes(copiedBytes);
+    }
+
+    /** Returns whether a copy of {@code byteCount} bytes can start once a server other than {@code holders} is free. */
+    public boolean hasTarget(CopyPriority priority, List<ServerState> holders, long byteCount) {
+        return !isPaused(priority)
+                && scope.directory().getServers().stream()
+                        .anyMatch(server -> server.isUsable()
+                                && scope.directory().hasSpace(server)
+                                && !holders.contains(server)
+                                && budget.allowsCopy(server, priority, byteCount));
     }
 
     /**
@@ -57,48 +114,78 @@ public final class CopyScheduler {
      *
      * @param callback gets the target's stream, or null if the copy failed; it is not called unless a copy starts
      */
-    public void tryStartCopy(CopyRequest request, CopyAttempts attempts, Consumer<@Nullable ReportStream> callback) {
+    public void tryStartCopy(
+            CopyPriority priority,
+            CopyRequest request,
+            CopyAttempts attempts,
+            Consumer<@Nullable ReportStream> callback) {
         if (!attempts.isReady(scope.getNanos())) {
             return;
         }
-        boolean isUrgent = request.command().getPipelineId() != PipelineIds.SEALED_COPY;
-        if (!isUrgent && request.sources().size() > 1 && !window.tryAdmitCopy(copiesById.size())) {
+        if (isPaused(priority)) {
+            recordWait(Wait.PAUSE);
+            return;
+        }
+        boolean isFenced = request.command().getPipelineId() != PipelineIds.SEALED_COPY;
+        int slotsPerDisk = isFenced
+                ? FENCED_SLOTS_PER_DISK
+                : priority == CopyPriority.URGENT ? URGENT_SLOTS_PER_DISK : SLOTS_PER_DISK;
+        if (!isFenced && request.sources().size() > 1 && !window.tryAdmitCopy(copiesById.size())) {
             return;
         }
         List<Source> sources = new ArrayList<>(request.sources());
         Collections.shuffle(sources, scope.loop().getRandom());
         Source firstSource = sources.stream()
-                .filter(source -> !isBusy(source.server(), isUrgent))
-                .findFirst()
+                .filter(source -> !isBusy(source.server(), slotsPerDisk))
+                .min(Comparator.comparing((Source source) -> source.server().isUnstable())
+                        .thenComparingDouble(source -> computeSlotsPerDisk(source.server())))
                 .orElse(null);
-        if (firstSource == null) {
-            return;
+        ServerState target = firstSource == null ? null : selectTarget(priority, request, attempts, slotsPerDisk);
+        if (target != null && !isBusy(target, slotsPerDisk)) {
+            Collections.swap(sources, 0, sources.indexOf(firstSource));
+            startCopy(priority, request, sources, target, attempts, callback);
         }
+    }
+
+    private @Nullable ServerState selectTarget(
+            CopyPriority priority, CopyRequest request, CopyAttempts attempts, int slotsPerDisk) {
+        long byteCount = getByteCount(request.command());
+        Predicate<ServerState> isEligible = server ->
+                scope.isLive(server.getStream()) && !request.excludedServers().contains(server);
         ServerState target = scope.directory()
                 .getPlacer()
                 .placeCopy(
                         request.holders(),
-                        server -> scope.isLive(server.getStream())
-                                && !request.excludedServers().contains(server),
-                        server -> attempts.hasFailedOn(server.getStorageId()),
-                        server -> isBusy(server, isUrgent),
+                        isEligible.and(server -> budget.allowsCopy(server, priority, byteCount)),
+                        server -> attempts.hasFailedOn(server.getStorageId()) || server.isUnstable(),
+                        server -> isBusy(server, slotsPerDisk),
                         scope.loop().getRandom());
-        if (target == null || isBusy(target, isUrgent)) {
-            return;
+        if (target == null && priority != CopyPriority.BACKGROUND) {
+            boolean hasFullCandidate = scope.directory().getServers().stream()
+                    .filter(server -> server.isUsable()
+                            && isEligible.test(server)
+                            && !request.holders().contains(server))
+                    .anyMatch(server ->
+                            !scope.directory().hasSpace(server) || !budget.allowsCopy(server, priority, byteCount));
+            recordWait(hasFullCandidate ? Wait.SPACE : Wait.SERVERS);
         }
-        Collections.swap(sources, 0, sources.indexOf(firstSource));
-        startCopy(request, sources, target, attempts, callback);
+        return target;
     }
 
-    /** Starts a copy from the only source of {@code request}, if it and {@code target} are free. */
+    /** Starts a background copy from the only source of {@code request}, if it and {@code target} are free. */
     boolean tryStartCopyTo(ServerState target, CopyRequest request, Consumer<@Nullable ReportStream> callback) {
-        return !isBusy(request.sources().getFirst().server(), false)
-                && !isBusy(target, false)
+        CopyPriority priority = CopyPriority.BACKGROUND;
+        return !isPaused(priority)
+                && !target.isUnstable()
+                && budget.allowsCopy(target, priority, getByteCount(request.command()))
+                && !isBusy(request.sources().getFirst().server(), SLOTS_PER_DISK)
+                && !isBusy(target, SLOTS_PER_DISK)
                 && window.tryAdmitCopy(copiesById.size())
-                && startCopy(request, request.sources(), target, new CopyAttempts(), callback);
+                && startCopy(priority, request, request.sources(), target, new CopyAttempts(), callback);
     }
 
     private boolean startCopy(
+            CopyPriority priority,
             CopyRequest request,
             List<Source> sources,
             ServerState target,
@@ -107,7 +194,7 @@ public final class CopyScheduler {
         Source firstSource = sources.getFirst();
         // The id is random because a connection can deliver the result of an earlier term's copy.
         CopyReplica.Builder command =
-                request.command().toBuilder().setCopyId(scope.loop().getRandom().nextLong());
+                request.command().toBuilder().setCopyId(scope.loop().getRandom().nextLong()).setIsUrgent(priority == CopyPriority.URGENT);
         for (Source source : Iterables.concat(sources, request.fallbackSources())) {
             command.addSources(CopySource.newBuilder()
                     .setEndpoint(source.server().getReadEndpoint())
@@ -117,12 +204,12 @@ public final class CopyScheduler {
         if (!scope.commands().addCommand(target.getStream(), message -> message.addCopies(command))) {
             return false;
         }
-        long byteCount =
-                command.getExtent().getEndOffset() - command.getExtent().getStartOffset();
+        long byteCount = getByteCount(request.command());
         long deadlineNanos = scope.getNanos() + MIN_TIMEOUT_NANOS + byteCount * TIMEOUT_NANOS_PER_BYTE;
         copiesById.put(
                 command.getCopyId(),
-                new Copy(firstSource.server(), target.getStream(), deadlineNanos, attempts, callback));
+                new Copy(priority, firstSource.server(), target.getStream(), byteCount, deadlineNanos, attempts, callback));
+        budget.reserveBytes(target, byteCount);
         usedSlotsByStorageId.addTo(firstSource.server().getStorageId(), 1);
         usedSlotsByStorageId.addTo(target.getStorageId(), 1);
         target.recordAssignment();
@@ -145,7 +232,25 @@ public final class CopyScheduler {
         finishCopy(copy, !result.hasFailure());
     }
 
-    public void updateWindow() {
+    public void runPeriodicWork() {
+        expireCopies();
+        updateWindow();
+        budget.measureSpace();
+        announceRate();
+    }
+
+    /** Sends the operator's rate to each server whose heartbeat shows another one. Release 0.3.0 would never confirm it. */
+    private void announceRate() {
+        long bytesPerSecond = getControl().getBytesPerSecond();
+        for (ServerState server : scope.directory().getServers()) {
+            ServerUsage usage = server.getUsage();
+            if (server.isResponsive() && usage.getWorkingDiskCount() > 0 && usage.getCopyBytesPerSecond() != bytesPerSecond) {
+                scope.commands().addCommand(server.getStream(), command -> command.setCopyBytesPerSecond(bytesPerSecond));
+            }
+        }
+    }
+
+    private void updateWindow() {
         if (scope.getNanos() >= nextWindowUpdateNanos) {
             nextWindowUpdateNanos = scope.getNanos() + CopyWindow.UPDATE_INTERVAL_NANOS;
             window.updateSize(scope.directory().getServers().stream()
@@ -159,7 +264,7 @@ public final class CopyScheduler {
      * Gives up the copies whose target fell silent, and the overdue ones that their target does not run. A running copy
      * fails by itself without progress, unless a disk hangs. If an abandoned copy still succeeds, repair deletes the surplus replica.
      */
-    public void expireCopies() {
+    private void expireCopies() {
         List<Copy> expiredCopies = new ArrayList<>();
         for (var iterator = copiesById.long2ObjectEntrySet().iterator(); iterator.hasNext(); ) {
             Long2ObjectMap.Entry<Copy> entry = iterator.next();
@@ -181,7 +286,10 @@ public final class CopyScheduler {
     private void finishCopy(Copy copy, boolean isSuccess) {
         usedSlotsByStorageId.addTo(copy.source().getStorageId(), -1);
         usedSlotsByStorageId.addTo(copy.target().getStorageId(), -1);
+        budget.releaseBytes(copy.target().getServer(), copy.byteCount());
         if (isSuccess) {
+            copiedBytes += copy.byteCount();
+            repairedBytes += copy.priority() == CopyPriority.BACKGROUND ? 0 : copy.byteCount();
             copy.attempts().recordSuccess();
         } else {
             copy.attempts().recordFailure(copy.target().getStorageId(), scope.getNanos());
@@ -189,14 +297,31 @@ public final class CopyScheduler {
         copy.callback().accept(isSuccess ? copy.target() : null);
     }
 
-    private boolean isBusy(ServerState server, boolean isUrgent) {
-        return usedSlotsByStorageId.get(server.getStorageId())
-                >= (isUrgent ? URGENT_SLOTS_PER_SERVER : SLOTS_PER_SERVER);
+    private RepairControl getControl() {
+        return scope.state().getMaintenance().getRepairControl();
+    }
+
+    private boolean isPaused(CopyPriority priority) {
+        return priority != CopyPriority.URGENT && getControl().getIsPaused();
+    }
+
+    private boolean isBusy(ServerState server, int slotsPerDisk) {
+        return computeSlotsPerDisk(server) >= slotsPerDisk;
+    }
+
+    private double computeSlotsPerDisk(ServerState server) {
+        return (double) usedSlotsByStorageId.get(server.getStorageId()) / server.getWorkingDiskCount();
+    }
+
+    private static long getByteCount(CopyReplica command) {
+        return command.getExtent().getEndOffset() - command.getExtent().getStartOffset();
     }
 
     private record Copy(
+            CopyPriority priority,
             ServerState source,
             ReportStream target,
+            long byteCount,
             long deadlineNanos,
             CopyAttempts attempts,
             Consumer<@Nullable ReportStream> callback) {}

@@ -1,5 +1,6 @@
 package io.leasefs.metadata.repair;
 
+import io.leasefs.protocol.wire.RepairStatus;
 import static io.leasefs.metadata.alert.Alerts.createAlert;
 
 import io.leasefs.metadata.alert.Alerts;
@@ -42,6 +43,7 @@ public final class RepairManager implements LocationSweeper.FindingListener {
     private final RepairQueue queue = new RepairQueue(QUEUE_LEVEL_CAPACITY);
     private final DeletedFileQueue deletedFiles;
     private final PendingDeletes deletes;
+    private final CopyScheduler copies;
     private final ChunkReconciler reconciler;
     private final Rebalancer rebalancer;
     private final DelayedCloses delayedCloses;
@@ -56,7 +58,6 @@ public final class RepairManager implements LocationSweeper.FindingListener {
             BooleanSupplier isViewComplete,
             LocationSweeper sweeper,
             CopyScheduler copies,
-            BooleanSupplier hasSpaceToDrain,
             PendingDeletes deletes,
             UnknownReplicaHandler unknownReplicas) {
         this.scope = scope;
@@ -64,12 +65,12 @@ public final class RepairManager implements LocationSweeper.FindingListener {
         this.sweeper = sweeper;
         deletedFiles = new DeletedFileQueue(scope.replicas());
         this.deletes = deletes;
+        this.copies = copies;
         rebalancer = new Rebalancer(scope, copies, deletes);
 
         var copyPlanner = new CopyPlanner(
                 scope,
                 isViewComplete,
-                hasSpaceToDrain,
                 queue,
                 deletes,
                 copies,
@@ -193,9 +194,21 @@ public final class RepairManager implements LocationSweeper.FindingListener {
                         + queue.countChunks(2)
                         + queue.countChunks(RepairQueue.RECOVERED_LEVEL)
                         + queue.countChunks(RepairQueue.SINGLE_DOMAIN_LEVEL)
+                        + queue.countChunks(RepairQueue.DRAIN_LEVEL)
                         + queue.countChunks(RepairQueue.OFFLINE_DISK_LEVEL))
                 .setPendingDeleteCount(deletes.countPendingDeletes() + deletedFiles.getFileCount())
                 .setIssuedDeleteCount(deletes.getIssuedCount());
+        copies.describeCopies(status.getStorageBuilder());
+        RepairStatus.Builder repair = status.getStorageBuilder().getRepairBuilder();
+        if (!isViewComplete.getAsBoolean()) {
+            repair.setWait(RepairStatus.Wait.REPORTS);
+        }
+        if (repair.getControl().getIsPaused()) {
+            status.addAlerts(createAlert(
+                    "repair_paused",
+                    "An operator has paused repair. Only chunks with one replica are copied.",
+                    "Run `leasefs admin repair --resume`."));
+        }
         if (missingCount > 0) {
             status.addAlerts(
                     createAlert(

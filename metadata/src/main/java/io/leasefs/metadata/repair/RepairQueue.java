@@ -19,17 +19,20 @@ final class RepairQueue {
     /** Chunks whose three replicas share a failure domain. They may wait indefinitely, so they must not fill level 2. */
     static final int SINGLE_DOMAIN_LEVEL = Protocols.REPLICA_COUNT;
 
-    /** Chunks with two replicas and a third on a disk that may return soon, or whose drain waits for space. They must not fill level 2 either. */
+    /** Chunks with two replicas and a third on a disk that may return soon. They must not fill level 2 either. */
     static final int OFFLINE_DISK_LEVEL = SINGLE_DOMAIN_LEVEL + 1;
 
     /** Chunks whose last bytes a recovery found on two servers only. Two losses would be their first, so they precede level 2. */
     static final int RECOVERED_LEVEL = OFFLINE_DISK_LEVEL + 1;
 
+    /** Chunks that have three replicas only with those on decommissioned servers. */
+    static final int DRAIN_LEVEL = RECOVERED_LEVEL + 1;
+
     /** Chunks with a surplus, with replicas that are about to be sealed, or that were sealed just now. */
-    static final int WATCH_LEVEL = RECOVERED_LEVEL + 1;
+    static final int WATCH_LEVEL = DRAIN_LEVEL + 1;
 
     static final List<Integer> LEVELS_BY_PRIORITY =
-            List.of(0, 1, RECOVERED_LEVEL, 2, SINGLE_DOMAIN_LEVEL, OFFLINE_DISK_LEVEL, WATCH_LEVEL);
+            List.of(0, 1, RECOVERED_LEVEL, 2, SINGLE_DOMAIN_LEVEL, DRAIN_LEVEL, OFFLINE_DISK_LEVEL, WATCH_LEVEL);
 
     private final int levelCapacity;
     private final List<LinkedHashMap<ChunkId, Entry>> levels = new ArrayList<>();

@@ -26,6 +26,7 @@ public final class ServerState implements PlacementCandidate {
     int diskFaultCount;
     boolean isCutOff;
     boolean isResponsive;
+    private boolean isUnstable;
 
     /** Whether a full report has shown the server with all its disks. */
     boolean hasReportedAllDisks;
@@ -75,6 +76,20 @@ public final class ServerState implements PlacementCandidate {
 
     public void setCutOff(boolean newIsCutOff) {
         isCutOff = newIsCutOff;
+    }
+
+    @Override
+    public boolean isUnstable() {
+        return isUnstable;
+    }
+
+    public void setUnstable(boolean newIsUnstable) {
+        isUnstable = newIsUnstable;
+    }
+
+    /** Returns at least 1. */
+    public int getWorkingDiskCount() {
+        return Math.max(1, usage.getWorkingDiskCount());
     }
 
     /** Returns the most recent stream, which may be closed. */

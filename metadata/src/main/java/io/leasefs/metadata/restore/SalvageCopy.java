@@ -1,5 +1,6 @@
 package io.leasefs.metadata.restore;
 
+import io.leasefs.metadata.repair.CopyPriority;
 import com.google.common.collect.Range;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.repair.CopyAttempts;
@@ -93,7 +94,7 @@ final class SalvageCopy {
     State advanceCopies(FileInode file, LostLease lease, Consumer<ChunkScan.Source> onFailure) {
         boolean isLossAccepted = file.getSalvage().hasAcceptedLength();
         // A recorder may wait for the close of its own file. Other files take only the space that live feeds can spare.
-        boolean needsSpareSpace = file.getSalvage().hasSource() && !isLossAccepted;
+        CopyPriority priority = file.getSalvage().hasSource() && !isLossAccepted ? CopyPriority.BACKGROUND : CopyPriority.URGENT;
         State state = State.FINISHED;
         int copiedChunkCount = 0;
         for (Chunk chunk : chunks) {
@@ -101,8 +102,8 @@ final class SalvageCopy {
             if (holders.size() >= Protocols.REPLICA_COUNT) {
                 continue;
             }
-            if (!hasTarget(holders)
-                    || (needsSpareSpace && !salvage.hasSpareSpace().getAsBoolean())) {
+            long byteCount = chunk.sourceRange().upperEndpoint() - chunk.sourceRange().lowerEndpoint();
+            if (!salvage.copies().hasTarget(priority, holders, byteCount)) {
                 if (isLossAccepted && !holders.isEmpty()) {
                     continue;
                 }
@@ -112,7 +113,7 @@ final class SalvageCopy {
             if (sources.isEmpty()) {
                 return State.NO_SOURCE;
             }
-            startCopy(chunk, holders, sources.subList(0, Math.min(sources.size(), MAX_SOURCE_COUNT)), onFailure);
+            startCopy(priority, chunk, holders, sources.subList(0, Math.min(sources.size(), MAX_SOURCE_COUNT)), onFailure);
             state = State.RUNNING;
             if (++copiedChunkCount == MAX_COPIED_CHUNK_COUNT) {
                 break;
@@ -140,13 +141,8 @@ final class SalvageCopy {
                 .toList();
     }
 
-    private boolean hasTarget(List<ServerState> holders) {
-        return scope.directory().getServers().stream()
-                .anyMatch(
-                        server -> server.isUsable() && scope.directory().hasSpace(server) && !holders.contains(server));
-    }
-
     private void startCopy(
+            CopyPriority priority,
             Chunk chunk,
             List<ServerState> holders,
             List<ChunkScan.Source> sources,
@@ -169,6 +165,7 @@ final class SalvageCopy {
                 .toList();
         salvage.copies()
                 .tryStartCopy(
+priority,
                         new CopyRequest(command.build(), copySources, List.of(), holders, List.of()),
                         chunk.attempts(),
                         target -> {

@@ -57,19 +57,17 @@ public final class SalvageManager implements StuckFiles {
     private long lastIdleNanos;
     private boolean isEditInFlight;
 
-    /** @param hasSpareSpace whether one more copy leaves the space that live feeds need */
     public SalvageManager(
             LeaderScope scope,
             BooleanSupplier isViewComplete,
             LocationSweeper sweeper,
             ScanScheduler scans,
-            CopyScheduler copies,
-            BooleanSupplier hasSpareSpace) {
+            CopyScheduler copies) {
         this.scope = scope;
         this.isViewComplete = isViewComplete;
         this.sweeper = sweeper;
         salvage = new SalvageScope(
-                scope, scans, copies, hasSpareSpace, new LostReplicaIndex(scope), new AbsentServers(scope));
+                scope, scans, copies, new LostReplicaIndex(scope), new AbsentServers(scope));
         steps = new PacedWork(scope.loop(), this::advanceSalvages);
         startNanos = scope.getNanos();
         lastBusyNanos = startNanos;

@@ -6,16 +6,11 @@ import io.leasefs.metadata.replica.ScanScheduler;
 import io.leasefs.metadata.report.LeaderScope;
 import java.util.function.BooleanSupplier;
 
-/**
- * What the salvages of all files share in one term.
- *
- * @param hasSpareSpace whether one more copy leaves the space that live feeds need
- */
+/** What the salvages of all files share in one term. */
 record SalvageScope(
         LeaderScope leader,
         ScanScheduler scans,
         CopyScheduler copies,
-        BooleanSupplier hasSpareSpace,
         LostReplicaIndex lostReplicas,
         AbsentServers absentServers) {
     /** Returns whether the salvage of this generation has neither finished with every server, nor been told to skip the absent ones. */

@@ -25,7 +25,7 @@ record SalvageWait(Kind kind, String cause, String remedy) {
     static final SalvageWait SPACE = new SalvageWait(
             Kind.NO_SPACE,
             "Its copies need three live chunk servers with free space.",
-            "Restore or add chunk servers, or free space with `leasefs rm --permanent` or `leasefs trash empty`.");
+            "Restore or add chunk servers, or free space with `leasefs rm --permanent` or `leasefs trash empty`. Resume a paused repair.");
 
     static SalvageWait forScans(List<String> serverNames) {
         return new SalvageWait(

@@ -1,5 +1,6 @@
 package io.leasefs.metadata.storage;
 
+import io.leasefs.protocol.wire.RepairControl;
 import io.leasefs.metadata.liveness.DomainMaintenance;
 import io.leasefs.metadata.log.Responses;
 import io.leasefs.metadata.namespace.ChunkServerTable;
@@ -108,6 +109,7 @@ public final class AdminCommands {
                             Edit.newBuilder()
                                     .setRebalanceBytesPerSecond(Math.max(0, request.getRebalanceBytesPerSecond())),
                             callback);
+                case CONTROL_REPAIR -> controlRepair(request.getControlRepair(), callback);
                 case RESUME_TOKENS ->
                     scope.proposeEdit(Edit.newBuilder().setResumeTokens(Empty.getDefaultInstance()), callback);
                 case RESUME_EXPIRY ->
@@ -125,6 +127,17 @@ public final class AdminCommands {
         } catch (LeaseFsException error) {
             callback.accept(Responses.wrapFailure(error.getFailure()));
         }
+    }
+
+    private void controlRepair(RepairControl control, Consumer<MetadataResponse> callback) throws LeaseFsException {
+        long bytesPerSecond = control.getBytesPerSecond();
+        if (bytesPerSecond != 0 && (bytesPerSecond < 1L << 10 || bytesPerSecond > 1L << 40)) {
+            throw LeaseFsException.create(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "the repair rate must be between 1KiB and 1TiB per second, got %s bytes",
+                    Long.toUnsignedString(bytesPerSecond));
+        }
+        scope.proposeEdit(Edit.newBuilder().setControlRepair(control), callback);
     }
 
     private void acceptDataLoss(FileInode file, long minLength, Consumer<MetadataResponse> callback)

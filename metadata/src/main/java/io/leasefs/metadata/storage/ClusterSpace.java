@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * does not count, because no deletion gives it space. Nor does one in maintenance, because it gets no new chunk.
  *
  * @param writableServerCount the servers that have room for two chunks
+ * @param repairFraction the share of the capacity that must be free for a waiting repair to continue, or 0
  * @param deletingSpace the space of the servers that can delete replicas now, or null if all of them can
  */
 public record ClusterSpace(
@@ -23,20 +24,11 @@ public record ClusterSpace(
         int writableServerCount,
         double availableBytes,
         double capacityBytes,
+        double repairFraction,
         @Nullable ClusterSpace deletingSpace) {
 
-    private static final int MIN_HEADROOM_CHUNKS_PER_SERVER = 8;
-    private static final double MIN_HEADROOM_FRACTION = 0.01;
-
     public ClusterSpace(int serverCount, int writableServerCount, double availableBytes, double capacityBytes) {
-        this(serverCount, writableServerCount, availableBytes, capacityBytes, null);
-    }
-
-    /** Returns the free space below which the leader purges the trash early. */
-    public static double computeHeadroomBytes(int serverCount, double capacityBytes, long chunkSizeBytes) {
-        return Math.max(
-                (double) (chunkSizeBytes * MIN_HEADROOM_CHUNKS_PER_SERVER * serverCount),
-                capacityBytes * MIN_HEADROOM_FRACTION);
+        this(serverCount, writableServerCount, availableBytes, capacityBytes, 0, null);
     }
 
     /** Returns the space of the servers whose next reports can show the effect of an eviction. */
@@ -46,7 +38,7 @@ public record ClusterSpace(
 
     /** Returns null while a server has not reported to this metadata server, or has a disk that just went offline. */
     static @Nullable ClusterSpace measureSpace(
-            ChunkServerTable registrations, ServerDirectory directory, long chunkSizeBytes) {
+            ChunkServerTable registrations, ServerDirectory directory, long chunkSizeBytes, double repairFraction) {
         var servers = new ArrayList<ServerState>();
         for (ChunkServerRecord registration : registrations.getServers()) {
             if (ChunkServerTable.isInService(registration)) {
@@ -70,9 +62,10 @@ public record ClusterSpace(
                 servers,
                 directory,
                 chunkSizeBytes,
+                repairFraction,
                 deletingServers.size() == servers.size()
                         ? null
-                        : sumSpace(deletingServers, directory, chunkSizeBytes, null));
+                        : sumSpace(deletingServers, directory, chunkSizeBytes, repairFraction, null));
     }
 
     private static boolean canDeleteReplicas(ServerState server, ServerDirectory directory) {
@@ -86,6 +79,7 @@ public record ClusterSpace(
             List<ServerState> servers,
             ServerDirectory directory,
             long chunkSizeBytes,
+            double repairFraction,
             @Nullable ClusterSpace deletingSpace) {
         int writableCount = 0;
         double availableBytes = 0;
@@ -99,6 +93,6 @@ public record ClusterSpace(
             availableBytes += (double) (usage.getAvailableBytes() + usage.getRecentOutageAvailableBytes());
             capacityBytes += (double) (usage.getCapacityBytes() + usage.getRecentOutageCapacityBytes());
         }
-        return new ClusterSpace(servers.size(), writableCount, availableBytes, capacityBytes, deletingSpace);
+        return new ClusterSpace(servers.size(), writableCount, availableBytes, capacityBytes, repairFraction, deletingSpace);
     }
 }

@@ -51,6 +51,7 @@ public final class StorageLeader implements ReportListener {
     private final LeaderScope scope;
     private final ServerMonitor monitor;
     private final CopyScheduler copies;
+    private final CapacityMonitor capacity;
     private final ScanScheduler scans;
     private final SalvageManager salvage;
     private final UnknownReplicas unknownReplicas;
@@ -98,12 +99,12 @@ public final class StorageLeader implements ReportListener {
         peerLinks = new PeerLinkMonitor(scope);
         copies = new CopyScheduler(scope);
         scans = new ScanScheduler(scope);
-        var budget = new DrainBudget(scope, copies);
+        capacity = new CapacityMonitor(scope, copies);
         var deletes = new PendingDeletes(scope);
-        salvage = new SalvageManager(scope, monitor::isViewComplete, sweeper, scans, copies, budget::allowsCopy);
+        salvage = new SalvageManager(scope, monitor::isViewComplete, sweeper, scans, copies);
         unknownReplicas = new UnknownReplicas(scope, deletes, salvage);
         repair = new RepairManager(
-                scope, monitor::isViewComplete, sweeper, copies, budget::allowsCopy, deletes, unknownReplicas);
+                scope, monitor::isViewComplete, sweeper, copies, deletes, unknownReplicas);
         recoveries = new RecoveryManager(scope, monitor::isViewComplete, copies, scans, flushes);
         delayedDeletes = new DelayedDeletes(scope);
         lossGuard = new MetadataLossGuard(context::awaitReadBarrier, term.getGeneration());
@@ -150,6 +151,11 @@ public final class StorageLeader implements ReportListener {
 
     public DelayedDeletes getDelayedDeletes() {
         return delayedDeletes;
+    }
+
+    /** See {@link ClusterSpace#repairFraction}. */
+    double getRepairFraction() {
+        return capacity.getRepairFraction();
     }
 
     int getGeneration() {
@@ -221,8 +227,8 @@ public final class StorageLeader implements ReportListener {
         announcer.runPeriodicWork();
         maintenance.runPeriodicWork();
         decommissions.notifyServers(maintenance);
-        copies.expireCopies();
-        copies.updateWindow();
+        copies.runPeriodicWork();
+        capacity.runPeriodicWork();
         scans.runPeriodicWork();
         recoveries.runPeriodicWork();
         salvage.runPeriodicWork();
@@ -281,8 +287,8 @@ public final class StorageLeader implements ReportListener {
         repair.describeRepair(status);
         unknownReplicas.describeReplicas(status);
         openChunks.describeOpenChunks(status.getStorageBuilder());
+        capacity.describeCapacity(status);
         status.getStorageBuilder()
-                .setIssuedCopyCount(copies.getIssuedCount())
                 .setIsSweepPending(sweeper.isSweepPending());
     }
 

@@ -43,7 +43,7 @@ class ShortageEstimatorTest {
     @Test
     void firstReportAfterSilenceDoesNotEnlargeTheRound() {
         var space = new AtomicReference<>(
-                new ClusterSpace(3, 3, 0.02 * CAPACITY_BYTES, CAPACITY_BYTES, new ClusterSpace(0, 0, 0, 0)));
+                new ClusterSpace(3, 3, 0.02 * CAPACITY_BYTES, CAPACITY_BYTES, 0, new ClusterSpace(0, 0, 0, 0)));
         var estimator = new ShortageEstimator(space::get, 1 << 20);
         assertThat(estimator.estimateShortageBytes(500)).isZero();
 
@@ -57,6 +57,6 @@ class ShortageEstimatorTest {
         double deletingCapacityBytes = 0.9 * CAPACITY_BYTES;
         double availableBytes = deletingFreeFraction * deletingCapacityBytes;
         return new ClusterSpace(
-                10, 9, availableBytes, CAPACITY_BYTES, new ClusterSpace(9, 9, availableBytes, deletingCapacityBytes));
+                10, 9, availableBytes, CAPACITY_BYTES, 0, new ClusterSpace(9, 9, availableBytes, deletingCapacityBytes));
     }
 }

@@ -66,7 +66,7 @@ class ChunkReconcilerTest {
                 () -> true,
                 queue,
                 deletes,
-                new CopyPlanner(scope, () -> true, () -> true, queue, deletes, copies, () -> {}),
+                new CopyPlanner(scope, () -> true, queue, deletes, copies, () -> {}),
                 new Rebalancer(scope, copies, deletes),
                 (_, _) -> {});
 

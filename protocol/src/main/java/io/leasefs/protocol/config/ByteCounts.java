@@ -1,4 +1,4 @@
-package io.leasefs.cli.common;
+package io.leasefs.protocol.config;
 
 import java.util.List;
 import java.util.Locale;
