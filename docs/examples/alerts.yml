@@ -28,7 +28,7 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations:
-          summary: Chunks still have two replicas. Check the free space and copy.rate.
+          summary: Chunks still have two replicas. leasefs admin repair prints what repair waits for.
 
       - alert: LeaseFsViewIncomplete
         expr: leasefs_cluster_view_complete == 0

@@ -67,6 +67,10 @@ public final class CopyScheduler {
         budget = new SpaceBudget(scope);
     }
 
+    long getIssuedCount() {
+        return issuedCount;
+    }
+
     public SpaceBudget getBudget() {
         return budget;
     }

@@ -257,6 +257,10 @@ public final class StorageLeader implements ReportListener {
     /** Also sees the replicas that were reported before this term. */
     void visitTrackedChunk(ChunkId chunkId) {
         lostEdits.checkChunk(chunkId);
+        if (scope.replicas().isFileDeleted(chunkId.fileId())) {
+            // The visit may have moved the chunk's replicas to the location table, so no further visit follows.
+            repair.onDeletedFileFound(chunkId.fileId());
+        }
         repair.reconcileChunk(chunkId);
     }
 

@@ -1,5 +1,8 @@
 package io.leasefs.simulator.scenario;
 
+import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.protocol.ChunkId;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -39,7 +42,7 @@ class RepairLimitTest {
         writeFile(PATH, 60);
         limitFreeChunks(9);
 
-        destroyServer(0);
+        destroyServer(servers.getFirst());
         long lostCount = getStorage().getUnderReplicatedChunkCount();
 
         assertThat(lostCount).isPositive();
@@ -48,7 +51,7 @@ class RepairLimitTest {
         assertThat(getStorage().getRepair().getHeadroomBytes()).isGreaterThan(5 * 7L * CHUNK_BYTES);
         assertThat(listAlertKinds()).contains("repair_waits_for_space");
 
-        destroyServer(1);
+        destroyServer(findHolderOfUnderReplicatedChunk());
 
         assertThat(getStorage().getIssuedCopyCount()).isPositive();
         assertThat(getStorage().getSingleReplicaChunkCount()).isZero();
@@ -72,7 +75,7 @@ class RepairLimitTest {
         limitFreeChunks(14);
         assertThat(getStatus().getTrash().getFileCount()).isEqualTo(60);
 
-        destroyServer(0);
+        destroyServer(servers.getFirst());
         cluster.waitUntil(() -> cluster.isFullyReplicated(PATH));
         runForSeconds(60);
 
@@ -89,13 +92,13 @@ class RepairLimitTest {
         cluster.crashLeader();
         runForSeconds(5);
 
-        destroyServer(0);
+        destroyServer(servers.getFirst());
 
         assertThat(getStorage().getIssuedCopyCount()).isZero();
         assertThat(getStorage().getRepair().getWait()).isEqualTo(Wait.PAUSE);
         assertThat(listAlertKinds()).contains("repair_paused");
 
-        destroyServer(1);
+        destroyServer(findHolderOfUnderReplicatedChunk());
 
         assertThat(getStorage().getIssuedCopyCount()).isPositive();
         assertThat(getStorage().getSingleReplicaChunkCount()).isZero();
@@ -116,13 +119,13 @@ class RepairLimitTest {
         servers.forEach(SimulatedNode::restartProcess);
         runForSeconds(3);
 
-        destroyServer(0);
+        destroyServer(servers.getFirst());
         long firstBytes = getStorage().getRepair().getCopiedBytes();
         runForSeconds(32);
 
-        // Five servers with two disks each receive one chunk per disk in 8 s.
+        // Five servers with two disks each receive at most one chunk per disk in 8 s. A limit per server would allow 20.
         assertThat((getStorage().getRepair().getCopiedBytes() - firstBytes) / CHUNK_BYTES)
-                .isBetween(25L, 40L);
+                .isBetween(21L, 40L);
 
         controlRepair(RepairControl.newBuilder().setBytesPerSecond(0));
         cluster.waitUntil(() -> cluster.isFullyReplicated(PATH), Duration.ofSeconds(5));
@@ -183,7 +186,7 @@ class RepairLimitTest {
 
         assertThat(getCause("chunk_server_flapping")).endsWith(": " + flappingServer + ".");
         writeFile("/new", 30);
-        destroyServer(0);
+        destroyServer(servers.getFirst());
         assertThat(cluster.isFullyReplicated(PATH)).isTrue();
         assertThat(flappingServer.getReportedReplicas()).hasSize(replicaCount);
 
@@ -254,11 +257,21 @@ class RepairLimitTest {
         runForSeconds(10);
     }
 
-    private void destroyServer(int index) throws IOException {
-        servers.get(index).destroyHost();
+    private void destroyServer(SimulatedChunkServer server) throws IOException {
+        server.destroyHost();
         runForSeconds(3);
         runAdminCommand(AdminRequest.newBuilder().setDeclareSilentServersDead(Empty.getDefaultInstance()));
         runForSeconds(5);
+    }
+
+    private SimulatedChunkServer findHolderOfUnderReplicatedChunk() {
+        FileInode file = cluster.getFile(PATH);
+        return IntStream.range(0, file.extents().getCount())
+                .mapToObj(index -> cluster.listSealedReplicaHolders(new ChunkId(file.id(), index)))
+                .filter(holders -> holders.size() == 2)
+                .findFirst()
+                .orElseThrow()
+                .getFirst();
     }
 
     private void controlRepair(RepairControl.Builder control) throws IOException {

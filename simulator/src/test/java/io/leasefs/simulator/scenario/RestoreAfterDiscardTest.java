@@ -112,6 +112,28 @@ class RestoreAfterDiscardTest extends RestoreFixture {
         }
     }
 
+    @Test
+    void deletesLostReplicasOfDeletedFileOnServersThatWereSilent() throws IOException {
+        startRecording(1);
+        ByteString backup = closeAndBackUp();
+        writer = writerClient.appendFile(PATH);
+        flushBytes(100);
+        closeAndBackUp();
+        ChunkId chunkId = getLastChunkId();
+        restoreBackup(backup);
+        List<SimulatedChunkServer> holders = cluster.listSealedReplicaHolders(chunkId);
+        assertThat(holders).hasSize(3);
+        holders.forEach(SimulatedNode::pauseProcess);
+        runForSeconds(3);
+
+        cluster.waitForResult(client.getAsyncClient().deletePathPermanently(PATH, false));
+        runForSeconds(1);
+        holders.forEach(SimulatedNode::resumeProcess);
+        runForSeconds(10);
+
+        assertThat(cluster.listSealedReplicaHolders(chunkId)).isEmpty();
+    }
+
     /** Returns the members of chunk 0. They store the next flush, but a hedge commits it in chunk 1. No seal reaches a server. */
     private List<SimulatedChunkServer> startRecordingWithHeldAcknowledgements() throws IOException {
         startRecording(1);
