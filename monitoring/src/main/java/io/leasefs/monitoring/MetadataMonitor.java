@@ -1,6 +1,5 @@
 package io.leasefs.monitoring;
 
-import io.leasefs.protocol.wire.RepairStatus;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -16,6 +15,7 @@ import io.leasefs.protocol.wire.MemberOverview;
 import io.leasefs.protocol.wire.MetadataServerStatus;
 import io.leasefs.protocol.wire.NodeStatus;
 import io.leasefs.protocol.wire.RecordingStatus;
+import io.leasefs.protocol.wire.RepairStatus;
 import io.leasefs.protocol.wire.StorageStatus;
 import io.leasefs.protocol.wire.TrashStatus;
 import java.io.IOException;
@@ -158,10 +158,13 @@ public final class MetadataMonitor implements NodeMonitor {
                     "reason",
                     Ascii.toLowerCase(wait.name()));
         }
-        samples.addGauge("cluster_headroom_bytes", "The raw space that repair leaves for feeds.", repair.getHeadroomBytes());
+        samples.addGauge(
+                "cluster_headroom_bytes", "The raw space that repair leaves for feeds.", repair.getHeadroomBytes());
         if (storage.hasSecondsUntilFull()) {
             samples.addGauge(
-                    "cluster_time_until_full_seconds", "The forecast at the recent net rate.", storage.getSecondsUntilFull());
+                    "cluster_time_until_full_seconds",
+                    "The forecast at the recent net rate.",
+                    storage.getSecondsUntilFull());
         }
         samples.addGauge("cluster_running_copies", "Unfinished copy commands.", repair.getRunningCopyCount());
         samples.addCounter("cluster_copied_bytes", "The bytes of finished copies.", repair.getCopiedBytes());

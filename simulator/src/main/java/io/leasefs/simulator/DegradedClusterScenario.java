@@ -1,18 +1,15 @@
 package io.leasefs.simulator;
 
-import java.util.HashMap;
-import java.util.Map;
-import io.leasefs.protocol.wire.ReplicaState;
-import io.leasefs.protocol.Protocols;
-import io.leasefs.protocol.ChunkId;
-import java.util.stream.IntStream;
 import static io.leasefs.testkit.InvariantViolation.checkInvariant;
 
 import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.client.simulation.SimulatedClient;
 import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.metadata.config.MetadataSettings;
+import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.ReplicaState;
 import io.leasefs.testkit.InvariantViolation;
 import io.leasefs.testkit.Scheduler;
 import io.leasefs.testkit.SimulatedNode;
@@ -21,9 +18,12 @@ import io.leasefs.testkit.servers.SimulatedChunkServer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /**
  * A cluster loses a server for good, while it is nearly full or while two others restart in turn. Feeds write as fast as old
@@ -54,7 +54,8 @@ final class DegradedClusterScenario {
     /** No server of another cluster may be running on {@code scheduler}. */
     static void runScenario(Scheduler scheduler) {
         scheduler.writeTrace("SCENARIO degraded cluster");
-        var settings = new MetadataSettings(CHUNK_BYTES, Duration.ofSeconds(10), DEAD_SERVER_TIMEOUT, Duration.ofMinutes(10));
+        var settings =
+                new MetadataSettings(CHUNK_BYTES, Duration.ofSeconds(10), DEAD_SERVER_TIMEOUT, Duration.ofMinutes(10));
         var cluster = new SimulatedCluster(
                 scheduler,
                 ClusterOptions.DEFAULT
@@ -80,7 +81,8 @@ final class DegradedClusterScenario {
         }
         cluster.waitUntil(() -> archivePaths.stream().allMatch(cluster::isFullyReplicated));
         if (isFull) {
-            servers.forEach(server -> server.getDisks().getFirst().limitFreeBytes(random.nextLong(12, 16) * CHUNK_BYTES));
+            servers.forEach(
+                    server -> server.getDisks().getFirst().limitFreeBytes(random.nextLong(12, 16) * CHUNK_BYTES));
             servers.forEach(SimulatedNode::restartProcess);
             cluster.runFor(Duration.ofSeconds(3));
         } else {
@@ -125,7 +127,9 @@ final class DegradedClusterScenario {
         stoppedServer.crashProcess();
         cluster.getScheduler().schedule(500_000_000, runningServer::startProcess);
         cluster.getScheduler()
-                .schedule(random.nextLong(2_500_000_000L, 4_000_000_000L), () -> startFlapping(runningServer, stoppedServer));
+                .schedule(
+                        random.nextLong(2_500_000_000L, 4_000_000_000L),
+                        () -> startFlapping(runningServer, stoppedServer));
     }
 
     /** Uses each server's last report, because a flapping server's replicas remain while it is down. */
@@ -133,9 +137,11 @@ final class DegradedClusterScenario {
         cluster.getChunkServers().stream()
                 .filter(server -> !server.getReportedReplicas().isEmpty())
                 .forEach(server -> reportsByServer.put(server, server.getReportedReplicas()));
-        return archivePaths.stream().map(cluster::getFile).allMatch(file -> IntStream.range(0, file.extents().getCount())
-                .filter(index -> !file.extents().isEmpty(index))
-                .allMatch(index -> countHolders(new ChunkId(file.id(), index)) >= Protocols.REPLICA_COUNT));
+        return archivePaths.stream()
+                .map(cluster::getFile)
+                .allMatch(file -> IntStream.range(0, file.extents().getCount())
+                        .filter(index -> !file.extents().isEmpty(index))
+                        .allMatch(index -> countHolders(new ChunkId(file.id(), index)) >= Protocols.REPLICA_COUNT));
     }
 
     private long countHolders(ChunkId chunkId) {

@@ -214,7 +214,8 @@ final class FaultInjector {
             scheduleWhileActive(delayNanos, () -> {
                 long outageNanos = scheduler.drawLogUniform(50_000_000, 3_000_000_000L);
                 injectFault(kind, node, Duration.ofNanos(outageNanos));
-                scheduleOutage(kind, node, outageNanos + scheduler.drawLogUniform(50_000_000, 2_000_000_000L), endNanos);
+                scheduleOutage(
+                        kind, node, outageNanos + scheduler.drawLogUniform(50_000_000, 2_000_000_000L), endNanos);
             });
         }
     }

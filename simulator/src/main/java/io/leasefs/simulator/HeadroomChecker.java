@@ -29,9 +29,12 @@ final class HeadroomChecker {
     void startChecking() {
         cluster.getNetwork().observeDeliveries(envelope -> {
             if (envelope.message() instanceof ReportMessage message && (message.hasHello() || message.hasHeartbeat())) {
-                ServerUsage usage = message.hasHello() ? message.getHello().getUsage() : message.getHeartbeat().getUsage();
+                ServerUsage usage = message.hasHello()
+                        ? message.getHello().getUsage()
+                        : message.getHeartbeat().getUsage();
                 usagesByConnection.compute(
-                        envelope.connectionId(), (_, recent) -> new RecentUsage(usage, recent == null ? usage : recent.last()));
+                        envelope.connectionId(),
+                        (_, recent) -> new RecentUsage(usage, recent == null ? usage : recent.last()));
             }
         });
         cluster.getNetwork().observeSends(envelope -> {
@@ -44,14 +47,19 @@ final class HeadroomChecker {
     private void checkCopy(Envelope envelope, CopyReplica copy) {
         RecentUsage recent = usagesByConnection.get(envelope.connectionId());
         checkInvariant(
-                copy.getIsUrgent() || (recent != null && (keepsHeadroom(recent.last(), copy) || keepsHeadroom(recent.previous(), copy))),
+                copy.getIsUrgent()
+                        || (recent != null
+                                && (keepsHeadroom(recent.last(), copy) || keepsHeadroom(recent.previous(), copy))),
                 "repair-headroom",
                 "a copy that is not urgent takes the headroom in %s",
                 envelope);
     }
 
     private boolean keepsHeadroom(ServerUsage usage, CopyReplica copy) {
-        long headroomBytes = Math.min(8 * cluster.getOptions().metadataSettings().chunkSizeBytes(), usage.getCapacityBytes() / 4);
-        return usage.getAvailableBytes() - (copy.getExtent().getEndOffset() - copy.getExtent().getStartOffset()) >= headroomBytes;
+        long headroomBytes =
+                Math.min(8 * cluster.getOptions().metadataSettings().chunkSizeBytes(), usage.getCapacityBytes() / 4);
+        return usage.getAvailableBytes()
+                        - (copy.getExtent().getEndOffset() - copy.getExtent().getStartOffset())
+                >= headroomBytes;
     }
 }

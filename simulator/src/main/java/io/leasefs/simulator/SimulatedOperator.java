@@ -1,6 +1,5 @@
 package io.leasefs.simulator;
 
-import io.leasefs.protocol.wire.RepairControl;
 import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.protocol.ClusterVersions;
@@ -13,6 +12,7 @@ import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.RepairControl;
 import io.leasefs.testkit.SimulatedCredentials;
 import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.SimulatedProcess;
@@ -59,8 +59,14 @@ final class SimulatedOperator implements ConnectionListener<MetadataResponse> {
     /** Pauses repair, or else lowers its rate. Returns the action that undoes both. */
     Runnable restrictRepair(boolean isPaused) {
         controlsRepair = true;
-        repairControl = RepairControl.newBuilder().setIsPaused(isPaused).setBytesPerSecond(isPaused ? 0 : 16 << 10).build();
-        return () -> repairControl = RepairControl.newBuilder().setIsPaused(false).setBytesPerSecond(0).build();
+        repairControl = RepairControl.newBuilder()
+                .setIsPaused(isPaused)
+                .setBytesPerSecond(isPaused ? 0 : 16 << 10)
+                .build();
+        return () -> repairControl = RepairControl.newBuilder()
+                .setIsPaused(false)
+                .setBytesPerSecond(0)
+                .build();
     }
 
     void finalizeUpgrade() {
@@ -90,8 +96,14 @@ final class SimulatedOperator implements ConnectionListener<MetadataResponse> {
                     .ifPresent(leader ->
                             sendCommand(leader, AdminRequest.newBuilder().setRebalanceBytesPerSecond(1 << 20)));
         }
-        if (controlsRepair && !cluster.getCommittedState().getMaintenance().getRepairControl().equals(repairControl)) {
-            cluster.findLeader().ifPresent(leader -> sendCommand(leader, AdminRequest.newBuilder().setControlRepair(repairControl)));
+        if (controlsRepair
+                && !cluster.getCommittedState()
+                        .getMaintenance()
+                        .getRepairControl()
+                        .equals(repairControl)) {
+            cluster.findLeader()
+                    .ifPresent(leader ->
+                            sendCommand(leader, AdminRequest.newBuilder().setControlRepair(repairControl)));
         }
         for (ChunkServerRecord server :
                 cluster.getCommittedState().getChunkServers().getServers()) {

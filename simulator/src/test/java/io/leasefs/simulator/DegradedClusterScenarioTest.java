@@ -10,6 +10,7 @@ class DegradedClusterScenarioTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
     void feedsContinueAndRepairFinishes(long seed) {
-        assertThatCode(() -> DegradedClusterScenario.runScenario(new Scheduler(seed))).doesNotThrowAnyException();
+        assertThatCode(() -> DegradedClusterScenario.runScenario(new Scheduler(seed)))
+                .doesNotThrowAnyException();
     }
 }

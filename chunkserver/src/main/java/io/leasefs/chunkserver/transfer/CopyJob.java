@@ -182,7 +182,8 @@ final class CopyJob implements ReadListener, AppendListener {
                 && copiedPackets.getProgress().getFlushPoint() < nextOffset) {
             appendFlushPacket();
         } else if (nextOffset < extent.getEndOffset()) {
-            copier.getRateLimiter(getVolume()).scheduleTransfer(getReadLength(), command.getIsUrgent(), this::readPackets);
+            copier.getRateLimiter(getVolume())
+                    .scheduleTransfer(getReadLength(), command.getIsUrgent(), this::readPackets);
         } else if (copy == null) {
             createReplica(command.getPacketEpoch(), this::continueCopy, () -> {});
         } else {

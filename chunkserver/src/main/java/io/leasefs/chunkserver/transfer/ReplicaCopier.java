@@ -1,9 +1,9 @@
 package io.leasefs.chunkserver.transfer;
 
-import io.leasefs.chunkserver.volume.Volume;
 import io.leasefs.chunkserver.access.GrantVerifier;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.replica.ReplicaManager;
+import io.leasefs.chunkserver.volume.Volume;
 import io.leasefs.chunkserver.volume.VolumeSet;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.read.ReadPool;

@@ -1,18 +1,20 @@
 package io.leasefs.cli.admin;
 
-import io.leasefs.protocol.wire.StorageStatus;
-import io.leasefs.protocol.wire.RepairStatus;
-import com.google.common.collect.ImmutableMap;
 import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableMap;
 import io.leasefs.cli.common.Deadline;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.RepairControl;
+import io.leasefs.protocol.wire.RepairStatus;
+import io.leasefs.protocol.wire.StorageStatus;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "repair", description = "Pause repair or change its rate, and show what it does. The settings survive a failover.")
+@Command(
+        name = "repair",
+        description = "Pause repair or change its rate, and show what it does. The settings survive a failover.")
 final class RepairCommand extends ConnectedCommand {
     @Option(
             names = "--pause",

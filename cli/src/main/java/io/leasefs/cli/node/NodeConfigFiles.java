@@ -137,8 +137,8 @@ public final class NodeConfigFiles {
             Setting.createSize(
                     COPY_RATE,
                     ChunkServerSettings.DEFAULT.copyBytesPerSecond(),
-                    "the most bytes per second that this server receives for repair. A server takes part in four"
-                            + " copies at a time, and the leader starts fewer while flushes slow down"));
+                    "the most bytes per second that each disk receives for repair, unless `admin repair --rate` replaces"
+                            + " it. The leader starts fewer copies while flushes slow down"));
 
     public static final List<String> METADATA_SERVER_KEYS =
             Setting.listKeys(ClientConfig.CLUSTER_SETTINGS, STORAGE_NODE_SETTINGS, METADATA_SERVER_SETTINGS);

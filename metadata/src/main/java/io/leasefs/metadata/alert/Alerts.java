@@ -1,7 +1,7 @@
 package io.leasefs.metadata.alert;
 
-import io.leasefs.protocol.wire.StorageStatusOrBuilder;
 import io.leasefs.protocol.wire.Alert;
+import io.leasefs.protocol.wire.StorageStatusOrBuilder;
 import java.util.List;
 
 /** Builds alerts whose size does not depend on the size of the cluster. */
@@ -21,7 +21,8 @@ public final class Alerts {
     /** Returns a sentence with a leading space, or an empty string if the status has no forecast. */
     public static String describeTimeUntilFull(StorageStatusOrBuilder storage) {
         return storage.hasSecondsUntilFull()
-                ? " At the recent rate the cluster is full in %.1f hours.".formatted(storage.getSecondsUntilFull() / 3600.0)
+                ? " At the recent rate the cluster is full in %.1f hours."
+                        .formatted(storage.getSecondsUntilFull() / 3600.0)
                 : "";
     }
 

@@ -1,7 +1,5 @@
 package io.leasefs.metadata.liveness;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import static io.leasefs.metadata.alert.Alerts.createAlert;
 import static io.leasefs.metadata.alert.Alerts.joinNames;
 
@@ -18,12 +16,13 @@ import io.leasefs.protocol.wire.ServerEndpoint;
 import io.leasefs.protocol.wire.ServerHello;
 import io.leasefs.protocol.wire.ServerUsage;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -97,7 +96,7 @@ public final class ServerMonitor {
         stability.observeServers();
 
         long nowNanos = scope.getNanos();
-        int memberCount = 0;
+        long memberCount = 0;
         absentServers.clear();
         for (ChunkServerRecord server : registrations.getServers()) {
             if (server.getIsDead()) {
@@ -117,9 +116,9 @@ public final class ServerMonitor {
             LOG.info("The view is complete, with {} chunk servers", memberCount);
             isViewComplete = true;
         }
-        long absentCount = absentServers.stream().filter(this::suggestsPartition).count();
-        if (absentCount >= HOLD_MIN_SERVER_COUNT
-                && absentCount * 100 >= memberCount * HOLD_MIN_PERCENT) {
+        long absentCount =
+                absentServers.stream().filter(this::suggestsPartition).count();
+        if (absentCount >= HOLD_MIN_SERVER_COUNT && absentCount * 100 >= memberCount * HOLD_MIN_PERCENT) {
             // Servers do not return from a partition at the same instant, so the hold outlasts it.
             holdEndNanos = nowNanos + absenceThresholdNanos;
         }

@@ -51,18 +51,20 @@ final class StabilityMonitor {
     /** Completes the servers that {@code status} already lists, and adds the alerts. */
     void describeStability(ClusterStatus.Builder status) {
         for (ChunkServerStatus.Builder server : status.getStorageBuilder().getServersBuilderList()) {
-            ServerStability stability = stabilitiesByStorageId.get(server.getEndpoint().getStorageId());
+            ServerStability stability =
+                    stabilitiesByStorageId.get(server.getEndpoint().getStorageId());
             if (stability != null && server.getState() != ChunkServerStatus.State.DEAD) {
                 server.setIsFlapping(stability.isFlapping()).setIsPersistentlySlow(stability.isPersistentlySlow());
             }
         }
         List<String> flappingNames = listNames(status, ChunkServerStatus::getIsFlapping);
         if (!flappingNames.isEmpty()) {
-            status.addAlerts(createAlert(
-                    "chunk_server_flapping",
-                    "These chunk servers keep restarting or disconnecting, and get new chunks only for lack of other servers: "
-                            + joinNames(flappingNames) + ".",
-                    "Check their logs, power and network. Their replicas still count, until `leasefs admin decommission NAME` moves them."));
+            status.addAlerts(
+                    createAlert(
+                            "chunk_server_flapping",
+                            "These chunk servers keep restarting or disconnecting, and get new chunks only for lack of other servers: "
+                                    + joinNames(flappingNames) + ".",
+                            "Check their logs, power and network. Their replicas still count, until `leasefs admin decommission NAME` moves them."));
         }
         List<String> slowNames = listNames(status, ChunkServerStatus::getIsPersistentlySlow);
         if (!slowNames.isEmpty()) {

@@ -384,7 +384,9 @@ public final class MetadataState {
                         .setRebalanceBytesPerSecond(edit.getRebalanceBytesPerSecond())
                         .build();
             case CONTROL_REPAIR ->
-                maintenance = maintenance.toBuilder().mergeRepairControl(edit.getControlRepair()).build();
+                maintenance = maintenance.toBuilder()
+                        .mergeRepairControl(edit.getControlRepair())
+                        .build();
             case RAISE_CLUSTER_VERSION -> clusterVersion = Math.max(clusterVersion, edit.getRaiseClusterVersion());
             case RECORD_LOSS_GENERATION -> recordLoss(edit.getRecordLossGeneration());
             case RESUME_EXPIRY ->

@@ -1,7 +1,7 @@
 package io.leasefs.metadata.overview;
 
-import static io.leasefs.metadata.alert.Alerts.describeTimeUntilFull;
 import static io.leasefs.metadata.alert.Alerts.createAlert;
+import static io.leasefs.metadata.alert.Alerts.describeTimeUntilFull;
 import static io.leasefs.metadata.alert.Alerts.joinNames;
 
 import io.leasefs.protocol.FailureDomain;
@@ -241,7 +241,8 @@ public final class Diagnosis {
             addFinding(
                     false,
                     "space_low",
-                    "%d%% of the space that replicas can use is free.%s".formatted((int) (availableShare * 100), describeTimeUntilFull(storage)),
+                    "%d%% of the space that replicas can use is free.%s"
+                            .formatted((int) (availableShare * 100), describeTimeUntilFull(storage)),
                     "Add chunk servers, shorten retention periods, or delete files.");
         }
     }
@@ -263,7 +264,8 @@ public final class Diagnosis {
                         case PAUSE -> "Repair is paused. Run `leasefs admin repair --resume`.";
                         case SPACE -> "Repair waits for space. Restore or add chunk servers, or delete files.";
                         case SERVERS -> "Repair waits for another usable chunk server. Start or add one.";
-                        case OFFLINE_DISK -> "Repair waits for an offline disk. Mount it, or run `leasefs admin declare-dead`.";
+                        case OFFLINE_DISK ->
+                            "Repair waits for an offline disk. Mount it, or run `leasefs admin declare-dead`.";
                         default -> "They are being copied. If the count does not fall, start or add chunk servers.";
                     });
         }

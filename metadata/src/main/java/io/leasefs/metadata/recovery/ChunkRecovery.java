@@ -1,7 +1,7 @@
 package io.leasefs.metadata.recovery;
 
-import io.leasefs.metadata.repair.CopyPriority;
 import io.leasefs.metadata.repair.CopyAttempts;
+import io.leasefs.metadata.repair.CopyPriority;
 import io.leasefs.metadata.repair.CopyRequest;
 import io.leasefs.metadata.repair.CopyScheduler;
 import io.leasefs.metadata.report.LeaderScope;

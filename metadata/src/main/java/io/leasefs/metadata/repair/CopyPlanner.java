@@ -1,6 +1,5 @@
 package io.leasefs.metadata.repair;
 
-import io.leasefs.protocol.wire.RepairStatus;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.leasefs.metadata.namespace.FileInode;
@@ -13,6 +12,7 @@ import io.leasefs.metadata.report.TrackedReplica;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.CopyReplica;
+import io.leasefs.protocol.wire.RepairStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -169,7 +169,12 @@ final class CopyPlanner {
                 _ -> onCopyEnd.run());
     }
 
-    private void startCopy(CopyPriority priority, ChunkId chunkId, SealedChunkState chunk, List<ReportStream> holders, CopyAttempts attempts) {
+    private void startCopy(
+            CopyPriority priority,
+            ChunkId chunkId,
+            SealedChunkState chunk,
+            List<ReportStream> holders,
+            CopyAttempts attempts) {
         List<Source> currentSources = Stream.concat(chunk.currentHolders.stream(), chunk.drainingHolders.stream())
                 .filter(ReportStream::isResponsive)
                 .map(holder -> new Source(holder.getServer(), chunkId.chunkIndex(), chunk.version))

@@ -1,12 +1,5 @@
 package io.leasefs.metadata.repair;
 
-import io.leasefs.protocol.wire.StorageStatus;
-import io.leasefs.protocol.wire.RepairStatus.Wait;
-import io.leasefs.protocol.wire.RepairControl;
-import java.util.function.Predicate;
-import java.util.Comparator;
-import java.util.EnumMap;
-import java.util.Map;
 import com.google.common.collect.Iterables;
 import io.leasefs.metadata.repair.CopyRequest.Source;
 import io.leasefs.metadata.report.LeaderScope;
@@ -16,14 +9,21 @@ import io.leasefs.protocol.PipelineIds;
 import io.leasefs.protocol.wire.CopyReplica;
 import io.leasefs.protocol.wire.CopyResult;
 import io.leasefs.protocol.wire.CopySource;
+import io.leasefs.protocol.wire.RepairControl;
+import io.leasefs.protocol.wire.RepairStatus.Wait;
 import io.leasefs.protocol.wire.ServerUsage;
+import io.leasefs.protocol.wire.StorageStatus;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -197,8 +197,9 @@ public final class CopyScheduler {
             Consumer<@Nullable ReportStream> callback) {
         Source firstSource = sources.getFirst();
         // The id is random because a connection can deliver the result of an earlier term's copy.
-        CopyReplica.Builder command =
-                request.command().toBuilder().setCopyId(scope.loop().getRandom().nextLong()).setIsUrgent(priority == CopyPriority.URGENT);
+        CopyReplica.Builder command = request.command().toBuilder()
+                .setCopyId(scope.loop().getRandom().nextLong())
+                .setIsUrgent(priority == CopyPriority.URGENT);
         for (Source source : Iterables.concat(sources, request.fallbackSources())) {
             command.addSources(CopySource.newBuilder()
                     .setEndpoint(source.server().getReadEndpoint())
@@ -212,7 +213,14 @@ public final class CopyScheduler {
         long deadlineNanos = scope.getNanos() + MIN_TIMEOUT_NANOS + byteCount * TIMEOUT_NANOS_PER_BYTE;
         copiesById.put(
                 command.getCopyId(),
-                new Copy(priority, firstSource.server(), target.getStream(), byteCount, deadlineNanos, attempts, callback));
+                new Copy(
+                        priority,
+                        firstSource.server(),
+                        target.getStream(),
+                        byteCount,
+                        deadlineNanos,
+                        attempts,
+                        callback));
         budget.reserveBytes(target, byteCount);
         usedSlotsByStorageId.addTo(firstSource.server().getStorageId(), 1);
         usedSlotsByStorageId.addTo(target.getStorageId(), 1);
@@ -248,8 +256,11 @@ public final class CopyScheduler {
         long bytesPerSecond = getControl().getBytesPerSecond();
         for (ServerState server : scope.directory().getServers()) {
             ServerUsage usage = server.getUsage();
-            if (server.isResponsive() && usage.getWorkingDiskCount() > 0 && usage.getCopyBytesPerSecond() != bytesPerSecond) {
-                scope.commands().addCommand(server.getStream(), command -> command.setCopyBytesPerSecond(bytesPerSecond));
+            if (server.isResponsive()
+                    && usage.getWorkingDiskCount() > 0
+                    && usage.getCopyBytesPerSecond() != bytesPerSecond) {
+                scope.commands()
+                        .addCommand(server.getStream(), command -> command.setCopyBytesPerSecond(bytesPerSecond));
             }
         }
     }

@@ -1,6 +1,5 @@
 package io.leasefs.metadata.repair;
 
-import io.leasefs.protocol.wire.RepairStatus;
 import static io.leasefs.metadata.alert.Alerts.createAlert;
 
 import io.leasefs.metadata.alert.Alerts;
@@ -15,6 +14,7 @@ import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.FileLease;
 import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.RepairStatus;
 import io.leasefs.protocol.wire.ReplicaState;
 import java.util.List;
 import java.util.Objects;
@@ -69,12 +69,7 @@ public final class RepairManager implements LocationSweeper.FindingListener {
         rebalancer = new Rebalancer(scope, copies, deletes);
 
         var copyPlanner = new CopyPlanner(
-                scope,
-                isViewComplete,
-                queue,
-                deletes,
-                copies,
-                () -> requestQueueVisits(MAX_QUEUED_CHUNKS_PER_COPY));
+                scope, isViewComplete, queue, deletes, copies, () -> requestQueueVisits(MAX_QUEUED_CHUNKS_PER_COPY));
         reconciler =
                 new ChunkReconciler(scope, isViewComplete, queue, deletes, copyPlanner, rebalancer, unknownReplicas);
         changedChunks = new WorkQueue<>(scope.loop(), MAX_CHANGED_CHUNKS_PER_STEP, this::reconcileChunk);

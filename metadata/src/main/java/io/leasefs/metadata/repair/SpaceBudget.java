@@ -31,7 +31,8 @@ public final class SpaceBudget {
     private static final double MAX_HEADROOM_FRACTION = 0.25;
 
     /** A peak of the ingest rate decays in this time, so the headroom outlasts a stall of the feeds. */
-    private static final double RATE_DECAY_NANOS = (double) Duration.ofMinutes(10).toNanos();
+    private static final double RATE_DECAY_NANOS =
+            (double) Duration.ofMinutes(10).toNanos();
 
     /** After this time from the end of a copy, its target's heartbeat includes it. */
     private static final long REPORT_DELAY_NANOS = 2 * Protocols.REPORT_HEARTBEAT_INTERVAL.toNanos();
@@ -91,7 +92,8 @@ public final class SpaceBudget {
             bytesPerSecond += (double) server.getUsage().getWriteBytesPerSecond() * server.getWorkingDiskCount();
         }
         ingestBytesPerSecond = Math.max(
-                bytesPerSecond, ingestBytesPerSecond * StrictMath.exp((measurementNanos - nowNanos) / RATE_DECAY_NANOS));
+                bytesPerSecond,
+                ingestBytesPerSecond * StrictMath.exp((measurementNanos - nowNanos) / RATE_DECAY_NANOS));
         measurementNanos = nowNanos;
         ingestFraction =
                 Math.min(MAX_INGEST_FRACTION, ingestBytesPerSecond * INGEST_PERIOD.toSeconds() / capacityBytes);

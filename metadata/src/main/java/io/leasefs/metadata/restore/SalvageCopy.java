@@ -1,9 +1,9 @@
 package io.leasefs.metadata.restore;
 
-import io.leasefs.metadata.repair.CopyPriority;
 import com.google.common.collect.Range;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.repair.CopyAttempts;
+import io.leasefs.metadata.repair.CopyPriority;
 import io.leasefs.metadata.repair.CopyRequest;
 import io.leasefs.metadata.replica.ChunkScan;
 import io.leasefs.metadata.report.LeaderScope;
@@ -94,7 +94,8 @@ final class SalvageCopy {
     State advanceCopies(FileInode file, LostLease lease, Consumer<ChunkScan.Source> onFailure) {
         boolean isLossAccepted = file.getSalvage().hasAcceptedLength();
         // A recorder may wait for the close of its own file. Other files take only the space that live feeds can spare.
-        CopyPriority priority = file.getSalvage().hasSource() && !isLossAccepted ? CopyPriority.BACKGROUND : CopyPriority.URGENT;
+        CopyPriority priority =
+                file.getSalvage().hasSource() && !isLossAccepted ? CopyPriority.BACKGROUND : CopyPriority.URGENT;
         State state = State.FINISHED;
         int copiedChunkCount = 0;
         for (Chunk chunk : chunks) {
@@ -102,7 +103,8 @@ final class SalvageCopy {
             if (holders.size() >= Protocols.REPLICA_COUNT) {
                 continue;
             }
-            long byteCount = chunk.sourceRange().upperEndpoint() - chunk.sourceRange().lowerEndpoint();
+            long byteCount =
+                    chunk.sourceRange().upperEndpoint() - chunk.sourceRange().lowerEndpoint();
             if (!salvage.copies().hasTarget(priority, holders, byteCount)) {
                 if (isLossAccepted && !holders.isEmpty()) {
                     continue;
@@ -113,7 +115,12 @@ final class SalvageCopy {
             if (sources.isEmpty()) {
                 return State.NO_SOURCE;
             }
-            startCopy(priority, chunk, holders, sources.subList(0, Math.min(sources.size(), MAX_SOURCE_COUNT)), onFailure);
+            startCopy(
+                    priority,
+                    chunk,
+                    holders,
+                    sources.subList(0, Math.min(sources.size(), MAX_SOURCE_COUNT)),
+                    onFailure);
             state = State.RUNNING;
             if (++copiedChunkCount == MAX_COPIED_CHUNK_COUNT) {
                 break;
@@ -165,7 +172,7 @@ final class SalvageCopy {
                 .toList();
         salvage.copies()
                 .tryStartCopy(
-priority,
+                        priority,
                         new CopyRequest(command.build(), copySources, List.of(), holders, List.of()),
                         chunk.attempts(),
                         target -> {

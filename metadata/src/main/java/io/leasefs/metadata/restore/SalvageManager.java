@@ -66,8 +66,7 @@ public final class SalvageManager implements StuckFiles {
         this.scope = scope;
         this.isViewComplete = isViewComplete;
         this.sweeper = sweeper;
-        salvage = new SalvageScope(
-                scope, scans, copies, new LostReplicaIndex(scope), new AbsentServers(scope));
+        salvage = new SalvageScope(scope, scans, copies, new LostReplicaIndex(scope), new AbsentServers(scope));
         steps = new PacedWork(scope.loop(), this::advanceSalvages);
         startNanos = scope.getNanos();
         lastBusyNanos = startNanos;

@@ -4,7 +4,6 @@ import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.repair.CopyScheduler;
 import io.leasefs.metadata.replica.ScanScheduler;
 import io.leasefs.metadata.report.LeaderScope;
-import java.util.function.BooleanSupplier;
 
 /** What the salvages of all files share in one term. */
 record SalvageScope(

@@ -1,6 +1,5 @@
 package io.leasefs.metadata.storage;
 
-import io.leasefs.protocol.wire.RepairControl;
 import io.leasefs.metadata.liveness.DomainMaintenance;
 import io.leasefs.metadata.log.Responses;
 import io.leasefs.metadata.namespace.ChunkServerTable;
@@ -27,6 +26,7 @@ import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.Maintenance;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.RecoveryPage;
+import io.leasefs.protocol.wire.RepairControl;
 import io.leasefs.protocol.wire.StuckRecovery;
 import java.util.List;
 import java.util.PrimitiveIterator;

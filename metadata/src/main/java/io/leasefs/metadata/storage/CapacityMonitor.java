@@ -1,6 +1,5 @@
 package io.leasefs.metadata.storage;
 
-import io.leasefs.protocol.config.ByteCounts;
 import static io.leasefs.metadata.alert.Alerts.createAlert;
 import static io.leasefs.metadata.alert.Alerts.joinNames;
 
@@ -12,6 +11,7 @@ import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ServerState;
 import io.leasefs.protocol.FailureDomain;
 import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.config.ByteCounts;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.RepairStatus;
 import io.leasefs.protocol.wire.ServerUsage;
@@ -107,11 +107,12 @@ final class CapacityMonitor {
         }
         List<String> shortages = listDomainShortages(servers);
         if (!shortages.isEmpty()) {
-            status.addAlerts(createAlert(
-                    "domain_loss_exceeds_space",
-                    "After the loss of one of these failure domains, the others could not take all its replicas: "
-                            + joinNames(shortages) + ".",
-                    "Add chunk servers, or shorten retention periods. Otherwise such a loss leaves chunks with two replicas, while feeds go on."));
+            status.addAlerts(
+                    createAlert(
+                            "domain_loss_exceeds_space",
+                            "After the loss of one of these failure domains, the others could not take all its replicas: "
+                                    + joinNames(shortages) + ".",
+                            "Add chunk servers, or shorten retention periods. Otherwise such a loss leaves chunks with two replicas, while feeds go on."));
         }
     }
 
@@ -146,7 +147,10 @@ final class CapacityMonitor {
         });
         return shortageBytesByDomain.entrySet().stream()
                 .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
-                .map(entry -> "%s (%s short)".formatted(entry.getKey(), ByteCounts.formatRounded(entry.getValue().longValue())))
+                .map(entry -> "%s (%s short)"
+                        .formatted(
+                                entry.getKey(),
+                                ByteCounts.formatRounded(entry.getValue().longValue())))
                 .toList();
     }
 

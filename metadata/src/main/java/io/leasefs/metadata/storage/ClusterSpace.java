@@ -93,6 +93,7 @@ public record ClusterSpace(
             availableBytes += (double) (usage.getAvailableBytes() + usage.getRecentOutageAvailableBytes());
             capacityBytes += (double) (usage.getCapacityBytes() + usage.getRecentOutageCapacityBytes());
         }
-        return new ClusterSpace(servers.size(), writableCount, availableBytes, capacityBytes, repairFraction, deletingSpace);
+        return new ClusterSpace(
+                servers.size(), writableCount, availableBytes, capacityBytes, repairFraction, deletingSpace);
     }
 }

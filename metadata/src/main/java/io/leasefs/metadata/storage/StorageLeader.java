@@ -103,8 +103,7 @@ public final class StorageLeader implements ReportListener {
         var deletes = new PendingDeletes(scope);
         salvage = new SalvageManager(scope, monitor::isViewComplete, sweeper, scans, copies);
         unknownReplicas = new UnknownReplicas(scope, deletes, salvage);
-        repair = new RepairManager(
-                scope, monitor::isViewComplete, sweeper, copies, deletes, unknownReplicas);
+        repair = new RepairManager(scope, monitor::isViewComplete, sweeper, copies, deletes, unknownReplicas);
         recoveries = new RecoveryManager(scope, monitor::isViewComplete, copies, scans, flushes);
         delayedDeletes = new DelayedDeletes(scope);
         lossGuard = new MetadataLossGuard(context::awaitReadBarrier, term.getGeneration());
@@ -292,8 +291,7 @@ public final class StorageLeader implements ReportListener {
         unknownReplicas.describeReplicas(status);
         openChunks.describeOpenChunks(status.getStorageBuilder());
         capacity.describeCapacity(status);
-        status.getStorageBuilder()
-                .setIsSweepPending(sweeper.isSweepPending());
+        status.getStorageBuilder().setIsSweepPending(sweeper.isSweepPending());
     }
 
     @Override

@@ -173,7 +173,11 @@ public final class StorageManager {
 
     /** Returns null while a chunk server has not reported. */
     public @Nullable ClusterSpace measureSpace() {
-        return ClusterSpace.measureSpace(state.getChunkServers(), directory, settings.chunkSizeBytes(), leader == null ? 0 : leader.getRepairFraction());
+        return ClusterSpace.measureSpace(
+                state.getChunkServers(),
+                directory,
+                settings.chunkSizeBytes(),
+                leader == null ? 0 : leader.getRepairFraction());
     }
 
     /** See {@link ReportReceiver#isLogBehind}. */

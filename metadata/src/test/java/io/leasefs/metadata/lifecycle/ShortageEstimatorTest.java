@@ -57,6 +57,11 @@ class ShortageEstimatorTest {
         double deletingCapacityBytes = 0.9 * CAPACITY_BYTES;
         double availableBytes = deletingFreeFraction * deletingCapacityBytes;
         return new ClusterSpace(
-                10, 9, availableBytes, CAPACITY_BYTES, 0, new ClusterSpace(9, 9, availableBytes, deletingCapacityBytes));
+                10,
+                9,
+                availableBytes,
+                CAPACITY_BYTES,
+                0,
+                new ClusterSpace(9, 9, availableBytes, deletingCapacityBytes));
     }
 }

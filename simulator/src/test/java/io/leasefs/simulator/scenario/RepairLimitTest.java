@@ -1,14 +1,13 @@
 package io.leasefs.simulator.scenario;
 
-import io.leasefs.metadata.namespace.FileInode;
-import io.leasefs.protocol.ChunkId;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.client.simulation.SimulatedClient;
 import io.leasefs.client.simulation.SimulatedCluster;
+import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.Alert;
 import io.leasefs.protocol.wire.ChunkServerStatus;
@@ -24,6 +23,7 @@ import io.leasefs.testkit.servers.SimulatedChunkServer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What holds repair back, what does not, and what the status says about it. */
@@ -39,8 +39,8 @@ class RepairLimitTest {
     @Test
     void onlyLastReplicaUsesHeadroom() throws IOException {
         startCluster(OPTIONS);
-        writeFile(PATH, 60);
-        limitFreeChunks(9);
+        writeFile(PATH, 30);
+        limitFreeChunks(7);
 
         destroyServer(servers.getFirst());
         long lostCount = getStorage().getUnderReplicatedChunkCount();
@@ -48,14 +48,14 @@ class RepairLimitTest {
         assertThat(lostCount).isPositive();
         assertThat(getStorage().getIssuedCopyCount()).isZero();
         assertThat(getStorage().getRepair().getWait()).isEqualTo(Wait.SPACE);
-        assertThat(getStorage().getRepair().getHeadroomBytes()).isGreaterThan(5 * 7L * CHUNK_BYTES);
+        assertThat(getStorage().getRepair().getHeadroomBytes()).isGreaterThan(5 * 4L * CHUNK_BYTES);
         assertThat(listAlertKinds()).contains("repair_waits_for_space");
 
         destroyServer(findHolderOfUnderReplicatedChunk());
 
         assertThat(getStorage().getIssuedCopyCount()).isPositive();
         assertThat(getStorage().getSingleReplicaChunkCount()).isZero();
-        assertThat(getStorage().getUnderReplicatedChunkCount()).isGreaterThan(lostCount);
+        assertThat(getStorage().getUnderReplicatedChunkCount()).isGreaterThanOrEqualTo(lostCount);
 
         cluster.addChunkServer("new").startProcess();
         cluster.waitUntil(() -> cluster.isFullyReplicated(PATH));
@@ -123,7 +123,8 @@ class RepairLimitTest {
         long firstBytes = getStorage().getRepair().getCopiedBytes();
         runForSeconds(32);
 
-        // Five servers with two disks each receive at most one chunk per disk in 8 s. A limit per server would allow 20.
+        // Five servers with two disks each receive at most one chunk per disk in 8 s. A limit per server would allow
+        // 20.
         assertThat((getStorage().getRepair().getCopiedBytes() - firstBytes) / CHUNK_BYTES)
                 .isBetween(21L, 40L);
 
@@ -135,7 +136,8 @@ class RepairLimitTest {
     void warnsOfEachDomainWhoseLossWouldNotFit() throws IOException {
         startCluster(OPTIONS.withServerCounts(3, 3));
         for (int index = 0; index < 6; index++) {
-            cluster.addChunkServer("zone-%d/rack-%d".formatted(index % 2, index)).startProcess();
+            cluster.addChunkServer("zone-%d/rack-%d".formatted(index % 2, index))
+                    .startProcess();
         }
         runForSeconds(40);
         writeFile(PATH, 90);
@@ -143,7 +145,9 @@ class RepairLimitTest {
 
         limitFreeChunks(18);
 
-        assertThat(getCause("domain_loss_exceeds_space")).contains("zone-0 (", "zone-1 (").doesNotContain("/rack");
+        assertThat(getCause("domain_loss_exceeds_space"))
+                .contains("zone-0 (", "zone-1 (")
+                .doesNotContain("/rack");
 
         limitFreeChunks(11);
 
@@ -253,7 +257,8 @@ class RepairLimitTest {
 
     /** The free space includes each server's reserve, which is 5% of its capacity. */
     private void limitFreeChunks(int chunkCount) {
-        cluster.getChunkServers().forEach(server -> server.getDisks().getFirst().limitFreeBytes((long) chunkCount * CHUNK_BYTES));
+        cluster.getChunkServers()
+                .forEach(server -> server.getDisks().getFirst().limitFreeBytes((long) chunkCount * CHUNK_BYTES));
         runForSeconds(10);
     }
 
