@@ -23,6 +23,7 @@
     <module>media</module>
     <module>client</module>
     <module>recorder</module>
+    <module>ingest</module>
     <module>simulator</module>
     <module>http</module>
     <module>gateway</module>

@@ -16,7 +16,7 @@
     </dependency>
     <dependency>
       <groupId>io.leasefs</groupId>
-      <artifactId>leasefs-recorder</artifactId>
+      <artifactId>leasefs-ingest</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

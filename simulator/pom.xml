@@ -16,6 +16,11 @@
   <dependencies>
     <dependency>
       <groupId>io.leasefs</groupId>
+      <artifactId>leasefs-ingest</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.leasefs</groupId>
       <artifactId>leasefs-client</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -31,6 +31,7 @@ public final class BenchmarkMain {
             subcommands = {
                 FeedsCommand.class,
                 RecordingCommand.class,
+                IngestCommand.class,
                 StreamsCommand.class,
                 FilesCommand.class,
                 NamespaceCommand.class,

@@ -5,17 +5,23 @@ import io.leasefs.benchmarks.fault.FaultSpecification;
 import io.leasefs.benchmarks.feed.FeedBenchmark;
 import io.leasefs.benchmarks.feed.FeedReport;
 import io.leasefs.benchmarks.feed.FeedReport.FaultResult;
+import io.leasefs.benchmarks.ingest.IngestReport;
+import io.leasefs.benchmarks.ingest.IngestTrial;
+import io.leasefs.benchmarks.ingest.LiveCamera;
 import io.leasefs.benchmarks.measurement.StartTime;
 import io.leasefs.benchmarks.measurement.WaitRecorder;
 import io.leasefs.benchmarks.store.LeaseFsStore;
 import io.leasefs.benchmarks.stream.BackgroundReads;
+import io.leasefs.benchmarks.video.NumberedVideo;
 import io.leasefs.cli.cluster.ClusterSettings;
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.common.Subcommand;
 import io.leasefs.client.ClientConfig;
+import io.leasefs.ingest.ffmpeg.Ffmpeg;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 
 /** {@code leasefs demo}: a preset of the feed benchmark that fits two cores. */
@@ -27,9 +33,14 @@ final class DemoCommand extends Subcommand {
     @Override
     protected void runCommand() throws IOException, InterruptedException {
         FeedReport report;
-        try (LocalCluster cluster =
-                BenchmarkCommand.startTemporaryCluster(LocalCluster.TEMPORARY_DIRECTORY, SETTINGS)) {
+        Optional<IngestReport> cameraReport = Optional.empty();
+        boolean hasFfmpeg = checkFfmpeg();
+        try (LocalCluster cluster = BenchmarkCommand.startTemporaryCluster(
+                LocalCluster.TEMPORARY_DIRECTORY, SETTINGS.withIngestServerCount(hasFfmpeg ? 2 : 0))) {
             report = recordFeeds(cluster);
+            if (hasFfmpeg) {
+                cameraReport = Optional.of(recordCamera(cluster));
+            }
         }
         stdout.printLine(
                 "Recorded %d feeds, with %d durable flushes.",
@@ -42,9 +53,33 @@ final class DemoCommand extends Subcommand {
         }
         stdout.printLine(
                 "  worst flush wait overall: %.1f ms", report.flushWait().maxMillis());
+        cameraReport.ifPresent(camera -> camera.errors().forEach(error -> reportFailure(new IOException(error))));
+        if (cameraReport.isPresent()) {
+            stdout.printLine(
+                    "Recorded a camera through the death of its ingest server: %d frames decode, and %d are lost.",
+                    cameraReport.get().decodedFrames(), cameraReport.get().lostFrames());
+        }
         report.errors().forEach(error -> reportFailure(new IOException(error)));
         if (report.passed()) {
             stdout.printLine("No stream failed, and all %,d bytes read back correctly.", report.verifiedBytes());
+        }
+    }
+
+    private static boolean checkFfmpeg() {
+        try {
+            var _ = Ffmpeg.verifyExecutable(Ffmpeg.DEFAULT_EXECUTABLE);
+            return true;
+        } catch (IOException error) {
+            System.err.println("Recording no camera, because " + error.getMessage());
+            return false;
+        }
+    }
+
+    private static IngestReport recordCamera(LocalCluster cluster) throws IOException, InterruptedException {
+        System.err.println("Recording a camera with two receivers, and killing the ingest server that writes it");
+        try (LiveCamera camera = LiveCamera.serveOverHttp(NumberedVideo.FRAME_RATE, 1_000_000)) {
+            return new IngestTrial(1, 2, IngestTrial.Event.KILL, Duration.ofSeconds(1), 1)
+                    .runTrial(cluster, camera.getUrl());
         }
     }
 

@@ -5,6 +5,7 @@ import io.leasefs.cli.cluster.ClusterCommand;
 import io.leasefs.cli.common.CommandLines;
 import io.leasefs.cli.common.ProductVersion;
 import io.leasefs.cli.credentials.CredentialsCommand;
+import io.leasefs.cli.feed.FeedCommand;
 import io.leasefs.cli.file.CatCommand;
 import io.leasefs.cli.file.DiskFreeCommand;
 import io.leasefs.cli.file.DiskUsageCommand;
@@ -27,6 +28,7 @@ import io.leasefs.cli.file.TrashCommand;
 import io.leasefs.cli.mount.MountCommand;
 import io.leasefs.cli.node.ChunkServerCommand;
 import io.leasefs.cli.node.GatewayCommand;
+import io.leasefs.cli.node.IngestCommand;
 import io.leasefs.cli.node.MetadataServerCommand;
 import io.leasefs.cli.node.ShutdownHook;
 import io.leasefs.cli.record.RecordCommand;
@@ -53,6 +55,7 @@ public final class Main {
     private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoHelpEntry.class,
             ClusterCommand.class,
+            FeedCommand.class,
             RecordCommand.class,
             PutCommand.class,
             GetCommand.class,
@@ -77,6 +80,7 @@ public final class Main {
             MetadataServerCommand.class,
             ChunkServerCommand.class,
             GatewayCommand.class,
+            IngestCommand.class,
             AdminCommand.class,
             CredentialsCommand.class,
             BenchHelpEntry.class);

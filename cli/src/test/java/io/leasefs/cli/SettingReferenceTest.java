@@ -2,6 +2,7 @@ package io.leasefs.cli;
 
 import static java.util.stream.Collectors.joining;
 
+import io.leasefs.cli.node.IngestCommand;
 import io.leasefs.cli.node.NodeConfigFiles;
 import io.leasefs.client.ClientConfig;
 import io.leasefs.gateway.GatewayConfig;
@@ -41,6 +42,12 @@ class SettingReferenceTest {
 
             %s
 
+            ## Ingest server
+
+            It also has the settings of a client, with a token that has the `ingest` permission.
+
+            %s
+
             ## Client
 
             %s
@@ -54,6 +61,7 @@ class SettingReferenceTest {
                         formatTable(NodeConfigFiles.METADATA_SERVER_SETTINGS),
                         formatTable(NodeConfigFiles.CHUNK_SERVER_SETTINGS),
                         formatTable(GatewayConfig.SETTINGS),
+                        formatTable(IngestCommand.SETTINGS),
                         formatTable(ClientConfig.CREDENTIAL_SETTINGS),
                         formatTable(ClientConfig.TUNING_SETTINGS)));
     }

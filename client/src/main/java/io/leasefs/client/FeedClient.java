@@ -3,15 +3,20 @@ package io.leasefs.client;
 import io.leasefs.client.write.AsyncWriter;
 import io.leasefs.protocol.FeedAlerts;
 import io.leasefs.protocol.NumberedNames;
+import io.leasefs.protocol.wire.ChangeFeeds;
 import io.leasefs.protocol.wire.ClaimFeed;
 import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.FeedAlert;
 import io.leasefs.protocol.wire.FeedEdit;
 import io.leasefs.protocol.wire.FeedOwner;
+import io.leasefs.protocol.wire.FeedPage;
 import io.leasefs.protocol.wire.FeedReport;
 import io.leasefs.protocol.wire.FeedResult;
 import io.leasefs.protocol.wire.FindNextNameIndex;
+import io.leasefs.protocol.wire.IngestHeartbeat;
+import io.leasefs.protocol.wire.IngestHeartbeatResponse;
+import io.leasefs.protocol.wire.ListFeeds;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import java.util.concurrent.CompletableFuture;
@@ -83,6 +88,24 @@ public final class FeedClient {
     /** Forgets the ended feeds and the recorders' alerts at or below {@code path}, and returns the number of feeds. */
     public CompletableFuture<Integer> dismissFeeds(String path) {
         return applyEdit(FeedEdit.newBuilder().setName(path).setDismiss(true)).thenApply(FeedResult::getDismissedCount);
+    }
+
+    /** See {@link IngestClient}, which also divides a long list. */
+    public CompletableFuture<?> changeFeeds(ChangeFeeds change) {
+        return client.getMetadata().applyEdit(EditRequest.newBuilder().setChangeFeeds(change));
+    }
+
+    public CompletableFuture<FeedPage> listFeedPage(String path, String startAfterDirectory) {
+        return client.getMetadata()
+                .callLeader(MetadataRequest.newBuilder()
+                        .setListFeeds(ListFeeds.newBuilder().setPath(path).setStartAfterDirectory(startAfterDirectory)))
+                .thenApply(MetadataResponse::getFeedPage);
+    }
+
+    public CompletableFuture<IngestHeartbeatResponse> sendHeartbeat(IngestHeartbeat heartbeat) {
+        return client.getMetadata()
+                .callLeader(MetadataRequest.newBuilder().setIngestHeartbeat(heartbeat))
+                .thenApply(MetadataResponse::getIngestHeartbeat);
     }
 
     CompletableFuture<FeedResult> sendReport(String name, FeedReport.Builder report) {

@@ -76,6 +76,11 @@ public final class LeaseFsClient implements Closeable {
         return client;
     }
 
+    /** Returns the operations on the cameras that the cluster records. */
+    public IngestClient getIngestClient() {
+        return new IngestClient(client);
+    }
+
     /** Returns the conditional and resumable operations, for servers that write on behalf of remote clients. */
     public UploadClient getUploadClient() {
         return new UploadClient(client);

@@ -89,6 +89,32 @@ class DeploymentTest {
     }
 
     @Test
+    void ingestServerRegistersOverTls() throws Exception {
+        Files.writeString(
+                directory.resolve("ingest.token"),
+                installation.runCommand(
+                        "admin token create ingest-1 --allow ingest --prefix / --config client.properties".split(" ")));
+        Files.copy(directory.resolve("credentials/ca.crt"), directory.resolve("ca.crt"));
+        startNode("ingest-1");
+
+        installation.runCommand(
+                "feed",
+                "add",
+                "/cameras/7",
+                "--source",
+                "rtsp://127.0.0.3:" + ports.getBasePort(),
+                "--config",
+                "client.properties");
+
+        var deadline = new Deadline(Installation.TIMEOUT);
+        while (!installation
+                .runCommand("feed", "ls", "--config", "client.properties")
+                .contains("camera_unreachable  ingest-1")) {
+            deadline.waitForNextPoll(Files.readString(directory.resolve("ingest-1.log")));
+        }
+    }
+
+    @Test
     void separateMavenProjectUsesClientAndHadoopAdapter() throws Exception {
         Path project = directory.resolve("consumer");
         installation.runProcess(new ProcessBuilder("cp", "-r", "src/test/resources/consumer", project.toString()));
@@ -123,11 +149,12 @@ class DeploymentTest {
     }
 
     private static Process startNode(String host) throws Exception {
-        String role =
-                host.startsWith("meta") ? "metadata-server" : host.startsWith("chunk") ? "chunk-server" : "gateway";
+        String role = host.startsWith("meta")
+                ? "metadata-server"
+                : host.startsWith("chunk") ? "chunk-server" : host.replaceAll("-.*", "");
         String configFile = host + ".properties";
         writeConfigFile(role, host);
-        if (!role.equals("gateway")) {
+        if (role.endsWith("-server")) {
             installation.runCommand(role, "--config", configFile, "--format-only");
         }
         Matcher execStart = Pattern.compile("(?m)^ExecStart=/opt/leasefs/bin/leasefs (.*)")

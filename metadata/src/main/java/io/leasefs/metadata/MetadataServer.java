@@ -47,6 +47,7 @@ import io.leasefs.protocol.wire.ReadAudit;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -415,7 +416,10 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
 
     @Override
     public OverviewPager startOverview() {
-        return new OverviewPager(describeCluster(), getStorage().getRecordingMonitor());
+        return new OverviewPager(
+                describeCluster(),
+                getStorage().getRecordingMonitor(),
+                leader == null ? Collections.emptyIterator() : leader.iterateFeeds());
     }
 
     private ClusterStatus.Builder describeServer() {

@@ -90,6 +90,7 @@ public final class MetadataMonitor implements NodeMonitor {
             addRepairSamples(samples, status.getStorage());
             addChunkServerSamples(samples, status.getStorage().getServersList());
             addRecordingSamples(samples, overview.getRecordingsList());
+            IngestSamples.addSamples(samples, status.getIngest(), overview.getFeedsList());
             List<NodeStatus> gateways = diagnosis.listGateways();
             long downCount = gateways.stream().filter(Diagnosis::isDown).count();
             samples.addGauge("cluster_gateways", "Gateways that have reported.", downCount, "state", "down");

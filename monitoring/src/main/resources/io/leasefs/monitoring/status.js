@@ -12,10 +12,14 @@ import {Table} from './table.js';
  * @typedef {{isViewComplete: boolean, servers: ChunkServer[], missingChunkCount: string,
  *   underReplicatedChunkCount: string, singleReplicaChunkCount: string, recoveringFileCount: string,
  *   stuckRecoveryCount: string}} Storage
+ * @typedef {{serverName: string, bytesPerSecond: string, backlogBytes: string, flushWaitMillis: string, lastError: string}} Receiver
+ * @typedef {{definition: {directory: string}, state: string, receivers: Receiver[]}} Feed
+ * @typedef {{name: string, failureDomain: string, isLive: boolean, isStopping: boolean, feedCount: number, maxFeedCount: number,
+ *   bytesPerSecond: string, backlogBytes: string}} IngestServer
  * @typedef {{server: {isLeader: boolean, term: string, appliedIndex: string, reportedServerCount: number,
- *   monitoringUrl: string}, storage?: Storage, trash?: {fileCount: string, byteCount: string,
+ *   monitoringUrl: string}, storage?: Storage, ingest?: {servers: IngestServer[]}, trash?: {fileCount: string, byteCount: string,
  *   evictedEntryCount: string}}} Status
- * @typedef {{address: string, status?: Status, failure?: {message: string}, recordings: Recording[]}} Member
+ * @typedef {{address: string, status?: Status, failure?: {message: string}, recordings: Recording[], feeds: Feed[]}} Member
  * @typedef {{alert: Alert, isCritical: boolean, serverAddress: string}} Finding
  * @typedef {{name: string, silentMillis: string}} Gateway
  * @typedef {{clusterId: string, members: Member[], findings: Finding[], gateways: Gateway[], pageTicket: string}} Overview
@@ -39,6 +43,21 @@ const STATES = {
   NO_SUCCESSOR: ['warning', 'The last file of a feed that rolls over. No other has been opened.'],
   SOURCE_ENDED: ['warning', 'Its live input has ended, and no file continues the feed.'],
   ENDED: ['unknown', 'Its writer has finished or was stopped.'],
+  STARTING: ['unknown', 'Waits for the first key frame of the camera.'],
+  RECORDING: ['good', ''],
+  CAMERA_UNREACHABLE: ['warning', 'The connection to the camera fails.'],
+  PASSWORD_REFUSED: ['warning', 'The camera refuses the user or the password.'],
+  CAMERA_SILENT: ['warning', 'The camera is connected, and sends no frame.'],
+  BAD_STREAM: ['warning', 'The camera sends data that does not play.'],
+  RECORDER_STALLED: ['warning', 'The spool disk of the ingest server hangs or fails.'],
+  RECORDER_FAILED: ['warning', 'The cluster refuses the recording, or ffmpeg does not start.'],
+  CLUSTER_SLOW: ['warning', 'Its input has waited in the spool for more than 5 s.'],
+  SPOOL_FULL: ['warning', 'The spool is full, so frames are being lost.'],
+  PAUSED: ['unknown', 'Not recorded until `leasefs feed resume`.'],
+  UNASSIGNED: ['warning', 'No ingest server has room for it.'],
+  SERVER_SILENT: ['warning', 'Its ingest server sends no heartbeat, and no other has room for it.'],
+  STOPPING: ['unknown', 'Hands over its feeds, or has stopped.'],
+  OFFLINE: ['warning', 'Sends no heartbeat.'],
   LIVE: ['good', ''],
   REPORTING: ['unknown', 'Connected, and still listing its replicas to the leader.'],
   SILENT: ['warning', 'Does not report. Its replicas are not replaced yet.'],
@@ -65,6 +84,10 @@ const createColumns = (textTitles, numberTitles) =>
 const recordingTable = new Table('#recordings', createColumns(['Path', 'State'], ['Rate', 'Length', 'Last activity']));
 const chunkServerTable = new Table('#chunk-servers',
   createColumns(['Name', 'State', 'Address', 'Failure domain'], ['Failed disks', 'Replicas', 'Available', 'Capacity']));
+const feedTable = new Table('#feeds',
+  createColumns(['Directory', 'State', 'Servers', 'Last error'], ['Rate', 'Backlog', 'Flush wait']));
+const ingestServerTable = new Table('#ingest-servers',
+  createColumns(['Name', 'State', 'Failure domain'], ['Feeds', 'Limit', 'Rate', 'Backlog']));
 const gatewayTable = new Table('#gateways', createColumns(['Name', 'State'], ['Last heartbeat']));
 const memberTable = new Table('#metadata-servers',
   createColumns(['Address', 'State'], ['Term', 'Applied index', 'Full reports']));
@@ -92,6 +115,31 @@ const describeRecording = ({path, state, length, flushAgeMillis, isLowerBound, b
   const rate = {text: bytesPerSecond === undefined ? '–' : formatRate(+bytesPerSecond), value: Number(bytesPerSecond ?? -1)};
   return [{text: path}, createStateCell(state), rate, createBytesCell(length, prefix), age];
 };
+
+/** @type {(feed: Feed) => Cell[]} */
+const describeFeed = ({definition, state, receivers}) => {
+  const {bytesPerSecond = '0', backlogBytes = '0', flushWaitMillis = '0', lastError = ''} = receivers[0] ?? {};
+  return [
+    {text: definition.directory},
+    createStateCell(state),
+    {text: receivers.map(receiver => receiver.serverName).join(', ')},
+    {text: lastError},
+    {text: formatRate(+bytesPerSecond), value: +bytesPerSecond},
+    createBytesCell(backlogBytes),
+    {text: `${formatCount(flushWaitMillis)} ms`, value: +flushWaitMillis},
+  ];
+};
+
+/** @type {(server: IngestServer) => Cell[]} */
+const describeIngestServer = server => [
+  {text: server.name},
+  createStateCell(server.isStopping ? 'STOPPING' : server.isLive ? 'LIVE' : 'OFFLINE'),
+  {text: server.failureDomain},
+  createCountCell(server.feedCount),
+  createCountCell(server.maxFeedCount),
+  {text: formatRate(+server.bytesPerSecond), value: +server.bytesPerSecond},
+  createBytesCell(server.backlogBytes),
+];
 
 /** @type {(gateway: Gateway) => Cell[]} */
 const describeGateway = ({name, silentMillis}) =>
@@ -198,7 +246,7 @@ const findLeader = members => members.filter(member => member.status?.server.isL
 /** @param {Overview} overview */
 function showOverview({clusterId, members, findings, gateways}) {
   const leader = findLeader(members);
-  const {server, storage, trash} = leader?.status ?? {};
+  const {server, storage, trash, ingest} = leader?.status ?? {};
   getElement('#cluster-id').textContent = clusterId;
   getElement('meter').hidden = !storage;
   if (leader && server && storage && trash) {
@@ -214,6 +262,10 @@ function showOverview({clusterId, members, findings, gateways}) {
 
   getElement('#recordings').hidden = getElement('#chunk-servers').hidden = !leader;
   getElement('#gateways').hidden = !gateways.length;
+  getElement('#feeds').hidden = !leader?.feeds?.length;
+  getElement('#ingest-servers').hidden = !ingest?.servers.length;
+  feedTable.setRows(leader?.feeds?.map(describeFeed) ?? []);
+  ingestServerTable.setRows(ingest?.servers.map(describeIngestServer) ?? []);
   recordingTable.setRows(leader?.recordings.map(describeRecording) ?? []);
   chunkServerTable.setRows(storage?.servers.map(describeChunkServer) ?? []);
   gatewayTable.setRows(gateways.map(describeGateway));

@@ -6,10 +6,12 @@ import io.leasefs.protocol.config.Units;
 import io.leasefs.protocol.error.ErrorMessages;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.FeedOwner;
+import io.leasefs.protocol.wire.StoredKeyFrame;
 import io.leasefs.recorder.RecorderSettings.Role;
 import io.leasefs.recorder.runtime.Notice;
 import io.leasefs.recorder.runtime.RecorderLoop;
 import io.leasefs.recorder.split.InputMonitor;
+import io.leasefs.recorder.split.KeyFrameMatcher;
 import io.leasefs.recorder.split.SplitSettings;
 import io.leasefs.recorder.split.StreamSplitter;
 import io.leasefs.recorder.split.StreamSplitter.InputState;
@@ -68,6 +70,7 @@ public final class FeedRecorder {
     private final Spool spool;
     private final InputReader reader;
     private final StreamSplitter splitter;
+    private final KeyFrameMatcher matcher;
     private final CompletableFuture<Void> result = new CompletableFuture<>();
     private Phase phase = Phase.RUNNING;
     private Authority authority;
@@ -75,9 +78,12 @@ public final class FeedRecorder {
     private @Nullable Uploader uploader;
     private Authority uploaderAuthority = Authority.NONE;
     private boolean isStopRequested;
+    private boolean isClaimAllowed;
     private boolean isOutageReported;
     private boolean isFullSpoolReported;
     private long waitStartMillis = Long.MAX_VALUE;
+    private long maxWaitMillis;
+    private Level lastLevel = Level.AVAILABLE;
     private @Nullable IOException uploadError;
 
     /**
@@ -116,6 +122,8 @@ public final class FeedRecorder {
                         settings.mayFlushBetweenKeyFrames(),
                         !settings.isSpooled(),
                         settings.role() == Role.STANDBY));
+        matcher = new KeyFrameMatcher(spool, splitter);
+        isClaimAllowed = settings.ingestServerName().isEmpty();
         if (settings.isDrain()) {
             authority = Authority.DRAIN;
             splitter.setInputState(InputState.ABANDONED);
@@ -145,6 +153,43 @@ public final class FeedRecorder {
     /** Ends the recording at the next key frame, or without a spool at the last boundary. Any thread may call it. */
     public void requestStop() {
         loop.submitTask(() -> isStopRequested = true);
+    }
+
+    /** Lets the standby of an ingest server take over its feed. This method and the following three must run on the loop. */
+    public void allowClaim() {
+        if (!isClaimAllowed) {
+            isClaimAllowed = true;
+            loop.requestStep();
+        }
+    }
+
+    public RecorderStatus takeStatus() {
+        InputMonitor monitor = splitter.getMonitor();
+        var status = new RecorderStatus(
+                spool.getEndOffset(),
+                spool.getUnacknowledgedBytes(),
+                getWaitMillis(),
+                Math.max(maxWaitMillis, getWaitMillis()),
+                monitor.isRecordable(),
+                lastLevel != Level.AVAILABLE,
+                authority == Authority.DRAIN,
+                monitor.findUnplayableAlert().or(monitor::findKeyFrameAlert));
+        maxWaitMillis = 0;
+        return status;
+    }
+
+    /** Returns the key frame before which the cluster has this recorder's input, for the {@link #discardStoredInput} of a standby. */
+    public Optional<StoredKeyFrame> findStoredKeyFrame() throws IOException {
+        return phase == Phase.RUNNING && authority == Authority.FEED ? matcher.findStoredKeyFrame() : Optional.empty();
+    }
+
+    /** Lets a standby discard the input that the feed's writer has stored, and returns whether its input has that key frame. */
+    public boolean discardStoredInput(long digest) throws IOException {
+        return phase == Phase.RUNNING && authority == Authority.NONE && matcher.discardStoredInput(digest);
+    }
+
+    private long getWaitMillis() {
+        return Math.max(0, loop.getNowMillis() - waitStartMillis);
     }
 
     private void runStep() {
@@ -180,6 +225,7 @@ public final class FeedRecorder {
         }
         updateInputState();
         splitter.scanInput();
+        lastLevel = level;
         updateAuthority(level);
         advanceUpload(level);
         spool.saveIndexIfStale();
@@ -238,7 +284,7 @@ public final class FeedRecorder {
             return;
         }
         // Without a spool, the input from the key frame on has no other file to go to.
-        if (splitter.getMonitor().isRecordable() && !(isStopRequested && settings.isSpooled())) {
+        if (isClaimAllowed && splitter.getMonitor().isRecordable() && !(isStopRequested && settings.isSpooled())) {
             authority = Authority.FEED;
         } else if (splitter.isFinished() || level != Level.AVAILABLE || splitter.isScanBlocked()) {
             authority = Authority.DRAIN;
@@ -290,7 +336,13 @@ public final class FeedRecorder {
                 .setRecorderId(spool.getRecorderId())
                 .build();
         return authority == Authority.FEED
-                ? ClaimedFeed.createForRecording(loop, feeds, owner, settings.names(), settings.role() == Role.STANDBY)
+                ? ClaimedFeed.createForRecording(
+                        loop,
+                        feeds,
+                        owner,
+                        settings.names(),
+                        settings.role() == Role.STANDBY,
+                        settings.ingestServerName())
                 : ClaimedFeed.createForDrain(loop, feeds, owner, settings.names());
     }
 
@@ -299,6 +351,7 @@ public final class FeedRecorder {
         if (!settings.isSpooled()) {
             return;
         }
+        maxWaitMillis = Math.max(maxWaitMillis, getWaitMillis());
         if (authority == Authority.NONE || !(hasBacklog(level) || splitter.isFinished())) {
             waitStartMillis = Long.MAX_VALUE;
             isFullSpoolReported = false;

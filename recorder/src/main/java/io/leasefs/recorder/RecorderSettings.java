@@ -11,6 +11,7 @@ import java.time.Duration;
  * @param isSpooled false if the storage does not outlive the recorder, which then writes one file with the unchanged input
  * @param shouldAppend whether that one file exists already
  * @param mayFlushBetweenKeyFrames whether a flush that is due never waits for a key frame
+ * @param ingestServerName empty unless an ingest server runs the recorder. Its standby then waits for {@link FeedRecorder#allowClaim}
  */
 public record RecorderSettings(
         String clusterId,
@@ -22,7 +23,8 @@ public record RecorderSettings(
         boolean shouldAppend,
         long spoolBytes,
         Duration flushInterval,
-        boolean mayFlushBetweenKeyFrames) {
+        boolean mayFlushBetweenKeyFrames,
+        String ingestServerName) {
     public enum Role {
         RECORD,
         /** Fences the recorder of the feed as soon as its own input can be recorded. */
@@ -44,7 +46,8 @@ public record RecorderSettings(
                 shouldAppend,
                 spoolBytes,
                 flushInterval,
-                mayFlushBetweenKeyFrames);
+                mayFlushBetweenKeyFrames,
+                ingestServerName);
     }
 
     /** Returns how a recorder without a spool opens its file. */

@@ -80,7 +80,8 @@ final class RecorderHost implements RecorderListener {
                 false,
                 spoolBytes,
                 flushInterval,
-                mayFlushBetweenKeyFrames);
+                mayFlushBetweenKeyFrames,
+                "");
     }
 
     /** Gives the next recorder another pipe, as a restart of the whole pipeline does. */

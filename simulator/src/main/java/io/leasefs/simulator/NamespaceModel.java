@@ -138,6 +138,7 @@ final class NamespaceModel {
                 yield paths.restorePath(request.getRestore().getPath());
             }
             case FEED,
+                    CHANGE_FEEDS,
                     FENCE_UPLOAD,
                     RESUME_UPLOAD,
                     DECLARE_UPLOAD_LENGTH,

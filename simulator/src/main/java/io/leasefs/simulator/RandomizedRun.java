@@ -9,7 +9,9 @@ import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.config.TrashSettings;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.PipelineIds;
+import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ReportCommand;
+import io.leasefs.simulator.ingest.IngestRun;
 import io.leasefs.testkit.InvariantViolation;
 import io.leasefs.testkit.Scheduler;
 import io.leasefs.testkit.SimulatedDisk;
@@ -59,6 +61,17 @@ public final class RandomizedRun {
     /** Runs only the phase with restores, which a quarter of the seeds of {@link #runSimulation} end with. */
     public static Result runRestoreSimulation(Scheduler scheduler) {
         return runSimulation(scheduler, RandomizedRun::runRestores);
+    }
+
+    /** Runs ingest servers and cameras, which no seed of {@link #runSimulation} has. */
+    public static Result runIngestSimulation(Scheduler scheduler) {
+        return runSimulation(scheduler, run -> {
+            try {
+                new IngestRun(scheduler, run.statistics::countEvent).runFaults();
+            } catch (LeaseFsException error) {
+                throw new InvariantViolation("availability", "a call of the operator failed: " + error.getMessage());
+            }
+        });
     }
 
     private static Result runSimulation(Scheduler scheduler, Consumer<RandomizedRun> phases) {

@@ -39,6 +39,9 @@ public final class SimulatorCommand implements Callable<Integer> {
     @Option(names = "--restores", description = "Run only the phase that restores backups, in every seed.")
     private boolean runsRestoresOnly;
 
+    @Option(names = "--ingest", description = "Run ingest servers and cameras instead.")
+    private boolean runsIngest;
+
     @Option(names = "--statistics", description = "Print the counts of faults, operations and protocol steps.")
     private boolean printsStatistics;
 
@@ -73,6 +76,9 @@ public final class SimulatorCommand implements Callable<Integer> {
     }
 
     private RandomizedRun.Result runSeed(Scheduler scheduler) {
+        if (runsIngest) {
+            return RandomizedRun.runIngestSimulation(scheduler);
+        }
         return runsRestoresOnly
                 ? RandomizedRun.runRestoreSimulation(scheduler)
                 : RandomizedRun.runSimulation(scheduler);

@@ -42,7 +42,7 @@ public final class NumberedVideo {
                 + " -b:v " + bitsPerSecond + " -c:a aac");
     }
 
-    /** Decodes one file by itself. It does not close {@code content}. */
+    /** Decodes one file by itself. The decoder's errors go to stderr. It does not close {@code content}. */
     public static DecodedFile decodeFile(InputStream content) throws IOException {
         Path file = Files.createTempFile("leasefs-video-", "");
         Path errorFile = Files.createTempFile("leasefs-video-", ".log");
@@ -62,6 +62,7 @@ public final class NumberedVideo {
             for (int index = 0; index + BLOCK_COUNT <= blocks.length; index += BLOCK_COUNT) {
                 frameNumbers.add(readNumber(blocks, index));
             }
+            Files.copy(errorFile, System.err);
             return new DecodedFile(frameNumbers, decoder.exitValue() == 0 && Files.size(errorFile) == 0);
         } finally {
             Files.delete(errorFile);

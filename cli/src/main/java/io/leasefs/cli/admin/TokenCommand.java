@@ -41,7 +41,7 @@ final class TokenCommand {
                 split = ",",
                 required = true,
                 description =
-                        "Any of read, record, write and admin. Record adds files but cannot delete, move or overwrite one. Write includes record, but not read. Admin includes all.")
+                        "Any of read, record, write, ingest and admin. Record adds files but cannot delete, move or overwrite one. Write includes record, but not read. Ingest is for ingest servers: it includes record, and gets the cameras' passwords. Admin includes all.")
         Set<Permission> permissions;
 
         @Option(
@@ -80,6 +80,7 @@ final class TokenCommand {
                 String permissions = Stream.of(Permission.values())
                         .filter(permission -> permission.isHeldBy(token))
                         .filter(permission -> permission != Permission.RECORD || token.getCanRecord())
+                        .filter(permission -> permission != Permission.INGEST || token.getCanIngest())
                         .map(Permission::toString)
                         .collect(joining(","));
                 rows.add(List.of(token.getName(), permissions, String.join(" ", token.getPathPrefixesList())));

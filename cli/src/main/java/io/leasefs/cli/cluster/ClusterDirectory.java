@@ -14,12 +14,16 @@ import com.google.common.base.Joiner;
 import io.leasefs.cli.cluster.LocalNode.Role;
 import io.leasefs.cli.common.PrivateFiles;
 import io.leasefs.cli.credentials.CredentialsDirectory;
+import io.leasefs.cli.node.IngestCommand;
 import io.leasefs.client.ClientConfig;
+import io.leasefs.client.LeaseFsClient;
 import io.leasefs.protocol.config.MonitoringAddress;
 import io.leasefs.protocol.config.PropertiesFile;
 import io.leasefs.protocol.credentials.ClientCredentials;
 import io.leasefs.protocol.credentials.NodeCredentials;
 import io.leasefs.protocol.security.Certificates;
+import io.leasefs.protocol.security.NodeRole;
+import io.leasefs.protocol.security.Permission;
 import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.transport.PortRange;
 import io.leasefs.protocol.transport.TransportSecurity;
@@ -30,12 +34,14 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
 
 /** The saved settings of a local cluster, and the configuration files that are generated from them. */
 record ClusterDirectory(Path path, String clusterId, ClusterSettings settings) {
     private static final String SETTINGS_FILE_NAME = "cluster.properties";
+    private static final String INGEST_TOKEN_NAME = "local-ingest";
 
     static boolean containsCluster(Path path) {
         return Files.exists(path.resolve(SETTINGS_FILE_NAME));
@@ -72,6 +78,27 @@ record ClusterDirectory(Path path, String clusterId, ClusterSettings settings) {
         return path.resolve("token");
     }
 
+    /** Creates the token of the ingest servers, unless its file exists. It needs a leader. */
+    void createIngestToken() throws IOException {
+        FileLocks.runWithLock(path.resolve("ingest-token.lock"), () -> {
+            if (Files.exists(getIngestTokenFile())) {
+                return;
+            }
+            try (LeaseFsClient client = LeaseFsClient.connect(loadRootConfig())) {
+                if (client.listTokens().stream()
+                        .anyMatch(token -> token.getName().equals(INGEST_TOKEN_NAME))) {
+                    client.revokeToken(INGEST_TOKEN_NAME);
+                }
+                Token token = client.createToken(INGEST_TOKEN_NAME, Set.of(Permission.INGEST), List.of("/"));
+                PrivateFiles.writeText(getIngestTokenFile(), token.revealText() + "\n");
+            }
+        });
+    }
+
+    Path getIngestTokenFile() {
+        return path.resolve("ingest.token");
+    }
+
     /** Returns the root token's configuration, whatever the user has changed in the client configuration file. */
     ClientConfig loadRootConfig() throws IOException {
         return ClientConfig.create(
@@ -95,7 +122,7 @@ record ClusterDirectory(Path path, String clusterId, ClusterSettings settings) {
     List<LocalNode> createNodes(Role role) {
         int firstPort = settings.basePort()
                 + switch (role) {
-                    case METADATA -> 0;
+                    case METADATA, INGEST -> 0;
                     case CHUNK -> settings.metadataServerCount();
                     case GATEWAY -> settings.metadataServerCount() + settings.chunkServerCount();
                 };
@@ -103,6 +130,7 @@ record ClusterDirectory(Path path, String clusterId, ClusterSettings settings) {
             case METADATA -> settings.metadataServerCount();
             case CHUNK -> settings.chunkServerCount();
             case GATEWAY -> settings.gatewayCount();
+            case INGEST -> settings.ingestServerCount();
         };
         return IntStream.range(0, nodeCount)
                 .mapToObj(index -> new LocalNode(path, role, index + 1, firstPort + index))
@@ -173,18 +201,22 @@ record ClusterDirectory(Path path, String clusterId, ClusterSettings settings) {
 
     private Map<String, String> createNodeProperties(LocalNode node, boolean hasMonitoring) {
         Map<String, String> properties = createCommonProperties();
-        properties.put(ADDRESS, node.getAddress());
-        if (hasMonitoring) {
-            properties.put(MonitoringAddress.KEY, node.getMonitoringAddress());
-        }
         // Relative, so that a stopped cluster's directory can be moved.
         Path configDirectory = node.getConfigFile().resolveSibling("");
         Path dataDirectory = configDirectory.relativize(node.getDataDirectory());
-        properties.put(
-                NodeCredentials.DIRECTORY_KEY,
-                configDirectory
-                        .relativize(getCredentials().getNodeDirectory(node.getRole().nodeRole))
-                        .toString());
+        NodeRole nodeRole = node.getRole().nodeRole;
+        if (nodeRole != null) {
+            properties.put(ADDRESS, node.getAddress());
+            if (hasMonitoring) {
+                properties.put(MonitoringAddress.KEY, node.getMonitoringAddress());
+            }
+            properties.put(
+                    NodeCredentials.DIRECTORY_KEY,
+                    configDirectory
+                            .relativize(getCredentials().getNodeDirectory(nodeRole))
+                            .toString());
+        }
+
         if (settings.zoneCount() > 0) {
             int zoneNumber = (node.getNumber() - 1) % settings.zoneCount() + 1;
             properties.put(FAILURE_DOMAIN, "zone-" + zoneNumber + "/" + node.getName());
@@ -192,6 +224,19 @@ record ClusterDirectory(Path path, String clusterId, ClusterSettings settings) {
         if (node.getRole() == Role.METADATA) {
             properties.put(DATA_DIRECTORY, dataDirectory.toString());
             properties.putAll(settings.toPolicyProperties());
+        } else if (node.getRole() == Role.INGEST) {
+            properties.put(NAME, node.getName());
+            properties.put(IngestCommand.SPOOL_DIRECTORY, dataDirectory.toString());
+            properties.put(
+                    ClientCredentials.TOKEN_FILE,
+                    configDirectory.relativize(getIngestTokenFile()).toString());
+            if (settings.hasTls()) {
+                properties.put(
+                        ClientCredentials.TLS_CA_FILE,
+                        configDirectory
+                                .relativize(getCredentials().getAuthorityFile())
+                                .toString());
+            }
         } else if (node.getRole() == Role.CHUNK) {
             properties.put(NAME, node.getName());
             properties.put(STORE, settings.storeType().toString());

@@ -28,11 +28,13 @@ public record ClusterSettings(
         StoreType storeType,
         int gatewayCount,
         boolean hasTls,
-        int zoneCount) {
+        int zoneCount,
+        int ingestServerCount) {
 
     static final String METADATA_SERVERS = "metadata.servers";
     static final String CHUNK_SERVERS = "chunk.servers";
     static final String GATEWAYS = "gateways";
+    static final String INGEST_SERVERS = "ingest.servers";
     static final String TLS = "tls";
     static final String ZONES = "zones";
     static final String DISKS = "disks";
@@ -40,11 +42,12 @@ public record ClusterSettings(
 
     private static final int MAX_CHUNK_SERVER_COUNT = 1000;
     private static final int MAX_GATEWAY_COUNT = 16;
+    private static final int MAX_INGEST_SERVER_COUNT = 64;
     private static final int MAX_DISK_COUNT = 64;
 
-    /** Has no gateway. {@code cluster start} adds one. */
+    /** Has no gateway and no ingest server. {@code cluster start} adds them. */
     public static final ClusterSettings DEFAULT = new ClusterSettings(
-                    3, 6, 1, 0, MetadataSettings.DEFAULT, StoreType.DEFAULT, 0, false, 0)
+                    3, 6, 1, 0, MetadataSettings.DEFAULT, StoreType.DEFAULT, 0, false, 0, 0)
             .withDeadServerTimeout(Duration.ofSeconds(30));
 
     public ClusterSettings {
@@ -56,21 +59,41 @@ public record ClusterSettings(
         checkRange("the number of disks", diskCount, 1, MAX_DISK_COUNT);
         checkRange("the number of gateways", gatewayCount, 0, MAX_GATEWAY_COUNT);
         checkRange("the number of zones", zoneCount, 0, chunkServerCount);
+        checkRange("the number of ingest servers", ingestServerCount, 0, MAX_INGEST_SERVER_COUNT);
         checkRange("the base port", basePort, 0, 65_536 - metadataServerCount - chunkServerCount - gatewayCount);
     }
 
+    /** Counts the nodes that have a port, which an ingest server does not. */
     public int getNodeCount() {
         return metadataServerCount + chunkServerCount + gatewayCount;
     }
 
     public ClusterSettings withMetadataServerCount(int count) {
         return new ClusterSettings(
-                count, chunkServerCount, diskCount, basePort, policy, storeType, gatewayCount, hasTls, zoneCount);
+                count,
+                chunkServerCount,
+                diskCount,
+                basePort,
+                policy,
+                storeType,
+                gatewayCount,
+                hasTls,
+                zoneCount,
+                ingestServerCount);
     }
 
     public ClusterSettings withChunkServerCount(int count) {
         return new ClusterSettings(
-                metadataServerCount, count, diskCount, basePort, policy, storeType, gatewayCount, hasTls, zoneCount);
+                metadataServerCount,
+                count,
+                diskCount,
+                basePort,
+                policy,
+                storeType,
+                gatewayCount,
+                hasTls,
+                zoneCount,
+                ingestServerCount);
     }
 
     public ClusterSettings withDiskCount(int count) {
@@ -83,7 +106,8 @@ public record ClusterSettings(
                 storeType,
                 gatewayCount,
                 hasTls,
-                zoneCount);
+                zoneCount,
+                ingestServerCount);
     }
 
     public ClusterSettings withBasePort(int port) {
@@ -96,7 +120,8 @@ public record ClusterSettings(
                 storeType,
                 gatewayCount,
                 hasTls,
-                zoneCount);
+                zoneCount,
+                ingestServerCount);
     }
 
     public ClusterSettings withChunkSizeBytes(long sizeBytes) {
@@ -140,7 +165,8 @@ public record ClusterSettings(
                 storeType,
                 gatewayCount,
                 hasTls,
-                zoneCount);
+                zoneCount,
+                ingestServerCount);
     }
 
     public ClusterSettings withStoreType(StoreType type) {
@@ -153,7 +179,8 @@ public record ClusterSettings(
                 type,
                 gatewayCount,
                 hasTls,
-                zoneCount);
+                zoneCount,
+                ingestServerCount);
     }
 
     public ClusterSettings withGatewayCount(int count) {
@@ -166,7 +193,22 @@ public record ClusterSettings(
                 storeType,
                 count,
                 hasTls,
-                zoneCount);
+                zoneCount,
+                ingestServerCount);
+    }
+
+    public ClusterSettings withIngestServerCount(int count) {
+        return new ClusterSettings(
+                metadataServerCount,
+                chunkServerCount,
+                diskCount,
+                basePort,
+                policy,
+                storeType,
+                gatewayCount,
+                hasTls,
+                zoneCount,
+                count);
     }
 
     public ClusterSettings withTls(boolean isEnabled) {
@@ -179,7 +221,8 @@ public record ClusterSettings(
                 storeType,
                 gatewayCount,
                 isEnabled,
-                zoneCount);
+                zoneCount,
+                ingestServerCount);
     }
 
     public ClusterSettings withZoneCount(int count) {
@@ -192,7 +235,8 @@ public record ClusterSettings(
                 storeType,
                 gatewayCount,
                 hasTls,
-                count);
+                count,
+                ingestServerCount);
     }
 
     static ClusterSettings readFrom(PropertiesFile file) throws ConfigException {
@@ -206,7 +250,8 @@ public record ClusterSettings(
                     file.getValue(NodeConfigFiles.STORE, StoreType::parseName),
                     file.getValue(GATEWAYS, Integer::parseInt),
                     file.getValue(TLS, ClusterSettings::parseBoolean),
-                    file.getInteger(ZONES, 0));
+                    file.getInteger(ZONES, 0),
+                    file.getInteger(INGEST_SERVERS, 0));
         } catch (IllegalArgumentException error) {
             throw file.createError(error);
         }
@@ -218,6 +263,7 @@ public record ClusterSettings(
                 .put(METADATA_SERVERS, Integer.toString(metadataServerCount))
                 .put(CHUNK_SERVERS, Integer.toString(chunkServerCount))
                 .put(GATEWAYS, Integer.toString(gatewayCount))
+                .put(INGEST_SERVERS, Integer.toString(ingestServerCount))
                 .put(TLS, Boolean.toString(hasTls))
                 .put(ZONES, Integer.toString(zoneCount))
                 .put(DISKS, Integer.toString(diskCount))

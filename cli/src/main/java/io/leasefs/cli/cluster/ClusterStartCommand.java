@@ -1,6 +1,7 @@
 package io.leasefs.cli.cluster;
 
 import io.leasefs.chunkserver.store.StoreType;
+import io.leasefs.ingest.ffmpeg.Ffmpeg;
 import io.leasefs.metadata.config.MetadataSettings;
 import java.io.IOException;
 import java.time.Duration;
@@ -32,6 +33,13 @@ final class ClusterStartCommand extends ClusterCommand.DirectoryCommand {
             paramLabel = "N",
             description = "Assign the nodes of each role to this many zones in turn (default: none).")
     Optional<Integer> zoneCount = Optional.empty();
+
+    @Option(
+            names = "--ingest-servers",
+            paramLabel = "N",
+            description =
+                    "Servers that record the cameras of 'leasefs feed' (default: 1 if ffmpeg 5.0 or later is installed).")
+    Optional<Integer> ingestServerCount = Optional.empty();
 
     @Option(names = "--disks", paramLabel = "N", description = "Data directories per chunk server (default: 1).")
     Optional<Integer> diskCount = Optional.empty();
@@ -81,7 +89,11 @@ final class ClusterStartCommand extends ClusterCommand.DirectoryCommand {
     LocalCluster openCluster() throws IOException {
         return ClusterDirectory.containsCluster(directory)
                 ? LocalCluster.open(directory)
-                : LocalCluster.create(directory, applyOptions(ClusterSettings.DEFAULT.withGatewayCount(1)));
+                : LocalCluster.create(
+                        directory,
+                        applyOptions(ClusterSettings.DEFAULT
+                                .withGatewayCount(1)
+                                .withIngestServerCount(countIngestServers())));
     }
 
     @Override
@@ -100,6 +112,22 @@ final class ClusterStartCommand extends ClusterCommand.DirectoryCommand {
         Optional<String> gatewayUrl = cluster.findGatewayUrl();
         if (gatewayUrl.isPresent()) {
             stdout.printLine("HTTP gateway: %s", gatewayUrl.get());
+        }
+    }
+
+    /** Fails before anything is saved if the option asks for servers that could not start. */
+    private int countIngestServers() throws IOException {
+        try {
+            if (ingestServerCount.orElse(1) > 0) {
+                var _ = Ffmpeg.verifyExecutable(Ffmpeg.DEFAULT_EXECUTABLE);
+            }
+            return 1;
+        } catch (IOException error) {
+            if (ingestServerCount.isPresent()) {
+                throw error;
+            }
+            System.err.println("Starting no ingest server, because " + error.getMessage());
+            return 0;
         }
     }
 
@@ -126,7 +154,8 @@ final class ClusterStartCommand extends ClusterCommand.DirectoryCommand {
                     storeName.map(StoreType::parseName).orElse(defaults.storeType()),
                     gatewayCount.orElse(defaults.gatewayCount()),
                     hasTls || defaults.hasTls(),
-                    zoneCount.orElse(defaults.zoneCount()));
+                    zoneCount.orElse(defaults.zoneCount()),
+                    ingestServerCount.orElse(defaults.ingestServerCount()));
         } catch (IllegalArgumentException error) {
             throw createUsageError(String.valueOf(error.getMessage()));
         }

@@ -43,8 +43,10 @@ final class ClusterStatusCommand extends ClusterCommand.DirectoryCommand {
             json.writeBooleanField("leader", state.isLeader());
             json.writeStringField(
                     "data_directory", state.node().getDataDirectory().toString());
-            json.writeStringField("address", state.node().getAddress());
-            json.writeStringField("monitoring_url", cluster.getMonitoringUrl(state.node()));
+            json.writeStringField(
+                    "address", state.node().hasPort() ? state.node().getAddress() : null);
+            json.writeStringField(
+                    "monitoring_url", state.node().hasPort() ? cluster.getMonitoringUrl(state.node()) : null);
             json.writeStringField("log_file", state.node().getLogFile().toString());
             json.writeEndObject();
         }
@@ -58,7 +60,7 @@ final class ClusterStatusCommand extends ClusterCommand.DirectoryCommand {
             boolean isRunning = state.pid().isPresent();
             rows.add(List.of(
                     state.node().getName(),
-                    state.node().getAddress(),
+                    state.node().hasPort() ? state.node().getAddress() : "-",
                     isRunning ? Long.toString(state.pid().getAsLong()) : "-",
                     state.isLeader() ? "leader" : isRunning ? "running" : "stopped",
                     state.node().getDataDirectory().toString()));

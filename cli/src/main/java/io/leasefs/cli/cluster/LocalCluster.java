@@ -23,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,10 +40,14 @@ public final class LocalCluster implements AutoCloseable {
 
     private static final Duration GATEWAY_STOP_TIMEOUT = GatewayConfig.DEFAULT_DRAIN_TIMEOUT.multipliedBy(2);
 
+    /** An ingest server whose token is suspended or revoked cannot register, which must not fail the start of the cluster. */
+    private static final Duration INGEST_REGISTRATION_TIMEOUT = Duration.ofSeconds(20);
+
     private final ClusterDirectory directory;
     private final List<LocalNode> metadataServers;
     private final List<LocalNode> chunkServers;
     private final List<LocalNode> gateways;
+    private final List<LocalNode> ingestServers;
     private final ClientConfig rootConfig;
     private final boolean isTemporary;
     private final @Nullable PortRange reservedPorts;
@@ -56,6 +61,7 @@ public final class LocalCluster implements AutoCloseable {
         this.metadataServers = directory.createNodes(Role.METADATA);
         this.chunkServers = directory.createNodes(Role.CHUNK);
         this.gateways = directory.createNodes(Role.GATEWAY);
+        this.ingestServers = directory.createNodes(Role.INGEST);
         this.isTemporary = isTemporary;
         this.reservedPorts = reservedPorts;
     }
@@ -157,6 +163,10 @@ public final class LocalCluster implements AutoCloseable {
         return gateways;
     }
 
+    public List<LocalNode> getIngestServers() {
+        return ingestServers;
+    }
+
     /** Returns the URL of the first gateway, without a trailing slash. */
     public Optional<String> findGatewayUrl() {
         return gateways.stream().findFirst().map(gateway -> formatUrl(gateway.getAddress()));
@@ -167,6 +177,7 @@ public final class LocalCluster implements AutoCloseable {
                 .addAll(metadataServers)
                 .addAll(chunkServers)
                 .addAll(gateways)
+                .addAll(ingestServers)
                 .build();
     }
 
@@ -194,6 +205,13 @@ public final class LocalCluster implements AutoCloseable {
     /** Starts {@code nodes} concurrently, each as {@link #startNode} does. */
     public void startNodes(List<LocalNode> nodes) throws IOException {
         directory.writeMissingConfigFiles(nodes, !isTemporary);
+        List<LocalNode> ingestNodes =
+                nodes.stream().filter(ingestServers::contains).toList();
+        if (!ingestNodes.isEmpty() && Files.notExists(directory.getIngestTokenFile())) {
+            startNodes(nodes.stream().filter(LocalNode::hasPort).toList());
+            directory.createIngestToken();
+        }
+        var registrationDeadline = new Deadline(INGEST_REGISTRATION_TIMEOUT);
         Set<LocalNode> spawnedNodes = new HashSet<>();
         var deadline = new Deadline(START_TIMEOUT);
         while (true) {
@@ -208,7 +226,10 @@ public final class LocalCluster implements AutoCloseable {
                 }
                 node.spawnProcess(isTemporary);
             }
-            Optional<String> problem = findStartProblem(nodes);
+            Optional<String> problem = findStartProblem(
+                    registrationDeadline.hasExpired()
+                            ? nodes.stream().filter(LocalNode::hasPort).toList()
+                            : nodes);
             if (problem.isEmpty()) {
                 return;
             }
@@ -230,7 +251,7 @@ public final class LocalCluster implements AutoCloseable {
             node.sendTerminationSignal();
         }
         var deadline = new Deadline(
-                nodes.stream().anyMatch(node -> node.getRole() == LocalNode.Role.GATEWAY)
+                nodes.stream().anyMatch(node -> node.getRole() == Role.GATEWAY || node.getRole() == Role.INGEST)
                         ? GATEWAY_STOP_TIMEOUT
                         : STOP_TIMEOUT);
         while (nodes.stream().anyMatch(LocalNode::isRunning) && !deadline.hasExpired()) {
@@ -239,9 +260,9 @@ public final class LocalCluster implements AutoCloseable {
         killNodes(nodes);
     }
 
-    /** The gateways stop first, because they need the servers to close the files of their uploads. */
+    /** The gateways and ingest servers stop first, because they need the other servers to close their files. */
     public void stop() throws IOException {
-        stopNodes(gateways);
+        stopNodes(Stream.concat(gateways.stream(), ingestServers.stream()).toList());
         stopNodes(getNodes());
     }
 
@@ -308,8 +329,9 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private Optional<String> findStartProblem(List<LocalNode> nodes) {
-        List<LocalNode> unboundNodes =
-                nodes.stream().filter(node -> !node.isListening()).toList();
+        List<LocalNode> unboundNodes = nodes.stream()
+                .filter(node -> node.hasPort() && !node.isListening())
+                .toList();
         if (!unboundNodes.isEmpty()) {
             return Optional.of("waiting for %s to listen".formatted(joinNames(unboundNodes)));
         }
@@ -330,6 +352,12 @@ public final class LocalCluster implements AutoCloseable {
     private static boolean isNodeReady(LocalNode node, GroupStatus group) {
         if (node.getRole() == Role.GATEWAY) {
             return true;
+        }
+        if (node.getRole() == Role.INGEST) {
+            return group.findLeaderStatus().stream()
+                    .flatMap(status -> status.getIngest().getServersList().stream())
+                    .anyMatch(server ->
+                            server.getName().equals(node.getName()) && server.getIsLive() && !server.getIsStopping());
         }
         if (node.getRole() == Role.METADATA) {
             return group.hasAnswerFrom(node.getAddress());

@@ -19,7 +19,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** One node of a {@link LocalCluster}. Its state is in files, so any process can control it. */
 public final class LocalNode {
@@ -33,12 +35,14 @@ public final class LocalNode {
     public enum Role {
         METADATA(NodeRole.METADATA_SERVER),
         CHUNK(NodeRole.CHUNK_SERVER),
-        GATEWAY(NodeRole.GATEWAY);
+        GATEWAY(NodeRole.GATEWAY),
+        /** A client of the cluster, with a token and without a port. */
+        INGEST(null);
 
         /** Its name is also the name of the command that runs the node. */
-        final NodeRole nodeRole;
+        final @Nullable NodeRole nodeRole;
 
-        Role(NodeRole nodeRole) {
+        Role(@Nullable NodeRole nodeRole) {
             this.nodeRole = nodeRole;
         }
 
@@ -75,6 +79,10 @@ public final class LocalNode {
 
     public Role getRole() {
         return role;
+    }
+
+    public boolean hasPort() {
+        return role != Role.INGEST;
     }
 
     public String getAddress() {
@@ -178,7 +186,9 @@ public final class LocalNode {
 
     void checkPortIsFree() throws IOException {
         try {
-            PortRange.checkPortIsFree(port);
+            if (hasPort()) {
+                PortRange.checkPortIsFree(port);
+            }
         } catch (BindException error) {
             throw new IOException(
                     "%s cannot listen on %s: %s. Free the port, or create a cluster with another --base-port."
@@ -214,8 +224,10 @@ public final class LocalNode {
 
     private ProcessBuilder createProcessBuilder(boolean shouldExitWithCaller) {
         ProcessBuilder builder = Launcher.createProcessBuilder(
-                role.nodeRole.toString(), "--config", getConfigFile().toString());
-        if (role != Role.GATEWAY) {
+                Objects.requireNonNullElse(role.nodeRole, role).toString(),
+                "--config",
+                getConfigFile().toString());
+        if (role == Role.METADATA || role == Role.CHUNK) {
             builder.command().add("--format");
         }
         // The child is not a process group leader, so setsid execs without forking and the pid is the JVM's.

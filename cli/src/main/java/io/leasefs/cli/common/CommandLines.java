@@ -55,7 +55,8 @@ public final class CommandLines {
 
     private static int handleUsageError(ParameterException error) {
         CommandLine command = error.getCommandLine();
-        System.err.println(Token.redactTokens("leasefs: " + describeUsageError(error)));
+        System.err.println(Token.redactTokens("leasefs: " + describeUsageError(error))
+                .replaceAll("([a-z]://)[^\\s']*[@?][^\\s']*", "$1***"));
         if (!command.getSubcommands().isEmpty() && !UnmatchedArgumentException.printSuggestions(error, System.err)) {
             command.usage(System.err);
         } else {

@@ -63,6 +63,21 @@ public final class StandardOutput extends OutputStream {
         printLine("%s", text);
     }
 
+    /** Prints one JSON array of objects on one line. */
+    public void printJsonArray(List<JsonFieldWriter> fieldWriters) throws IOException {
+        var text = new StringWriter();
+        try (JsonGenerator json = new JsonFactory().createGenerator(text)) {
+            json.writeStartArray();
+            for (JsonFieldWriter fieldWriter : fieldWriters) {
+                json.writeStartObject();
+                fieldWriter.writeFields(json);
+                json.writeEndObject();
+            }
+            json.writeEndArray();
+        }
+        printLine("%s", text);
+    }
+
     /** Writes {@code fields}, whose values are strings, numbers or booleans. */
     public static void writeFields(JsonGenerator json, Map<String, Object> fields) throws IOException {
         for (Map.Entry<String, Object> field : fields.entrySet()) {

@@ -244,7 +244,7 @@ public final class NodeConfigFiles {
         return file.getValue(FAILURE_DOMAIN, NodeConfigFiles::validateIdentifier, defaultPath);
     }
 
-    private static String validateIdentifier(String text) {
+    static String validateIdentifier(String text) {
         checkArgument(
                 text.matches("[\\p{L}\\p{N}._:/-]{1,128}"),
                 "\"%s\" must be 1 to 128 letters, digits or characters of \"._:/-\", without quotes or a comment",
@@ -252,7 +252,7 @@ public final class NodeConfigFiles {
         return text;
     }
 
-    private static Path resolveDirectory(Path configFile, String text) {
+    static Path resolveDirectory(Path configFile, String text) {
         checkArgument(
                 !text.startsWith("~")
                         && !text.contains(" #")

@@ -156,7 +156,8 @@ public final class RecordCommand extends Subcommand {
                         ? spoolBytes.orElse(DEFAULT_SPOOL_BYTES)
                         : Math.max(MIN_SPOOL_BYTES, config.streamBufferBytes()),
                 flushInterval.orElse(DEFAULT_FLUSH_INTERVAL),
-                mayFlushBetweenKeyFrames);
+                mayFlushBetweenKeyFrames,
+                "");
         try {
             if (flushBytes.isPresent()) {
                 new SizedCopy(settings, flushBytes.get(), this::printLength).copyInput(config);

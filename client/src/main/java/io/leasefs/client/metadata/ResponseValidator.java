@@ -40,6 +40,14 @@ final class ResponseValidator {
                 response.hasTrashPage()
                         && (!response.getTrashPage().getHasMore()
                                 || response.getTrashPage().getEntriesCount() > 0);
+            case INGEST_HEARTBEAT ->
+                response.hasIngestHeartbeat()
+                        && response.getIngestHeartbeat().getFeedsList().stream()
+                                .allMatch(feed -> feed.getAssignment().getReceiversCount() > 0);
+            case LIST_FEEDS ->
+                response.hasFeedPage()
+                        && (!response.getFeedPage().getHasMore()
+                                || response.getFeedPage().getFeedsCount() > 0);
             case RETENTION_PATH -> response.hasRetention();
             case ALLOCATE -> response.getPipeline().getMembersCount() == Protocols.REPLICA_COUNT;
             case LIST_TOKENS_AFTER_NAME ->

@@ -1,6 +1,7 @@
 package io.leasefs.metadata.access;
 
 import static io.leasefs.protocol.security.Permission.ADMIN;
+import static io.leasefs.protocol.security.Permission.INGEST;
 import static io.leasefs.protocol.security.Permission.READ;
 import static io.leasefs.protocol.security.Permission.RECORD;
 import static io.leasefs.protocol.security.Permission.WRITE;
@@ -54,6 +55,8 @@ public final class AccessPolicy {
             case LIST_REFUSED_CREATIONS ->
                 List.of(new ToPath(RECORD, request.getListRefusedCreations().getDirectoryPath()));
             case LIST_TRASH -> List.of(new ToPath(READ, request.getListTrash().getPath()));
+            case INGEST_HEARTBEAT -> List.of(new ToPath(INGEST, "/"));
+            case LIST_FEEDS -> List.of(new ToPath(READ, request.getListFeeds().getPath()));
             case RETENTION_PATH -> List.of(new ToPathStatus(request.getRetentionPath()));
             case ALLOCATE -> List.of(new ToLease(request.getAllocate().getLease()));
             case REPORT_BAD_REPLICA ->
@@ -112,6 +115,7 @@ public final class AccessPolicy {
                 List.of(session, new ToPath(WRITE, edit.getEmptyTrash().getPath()));
             case SET_RETENTION ->
                 List.of(session, new ToPath(ADMIN, edit.getSetRetention().getPath()));
+            case CHANGE_FEEDS -> List.of(session, new ToPath(ADMIN, "/"));
             case SET_HOLD ->
                 List.of(session, new ToPath(ADMIN, edit.getSetHold().getPath()));
             case SET_MODIFICATION_TIME ->

@@ -68,7 +68,10 @@ public record AuditEvent(
     /** Returns whether only an administrator could have caused this event. */
     boolean isAdministrative() {
         return (failure == null || failure.getCode() != ErrorCode.PERMISSION_DENIED)
-                && !(request instanceof EditRequest edit && !edit.hasSetHold() && !edit.hasSetRetention());
+                && !(request instanceof EditRequest edit
+                        && !edit.hasSetHold()
+                        && !edit.hasSetRetention()
+                        && !edit.hasChangeFeeds());
     }
 
     /** Every member writes the same bytes for an edit, so equal lines are one event. */

@@ -157,8 +157,15 @@ public final class Auditor {
 
     private static boolean isAudited(EditRequest request) {
         return switch (request.getOperationCase()) {
-            case DELETE, RENAME, RESTORE, EMPTY_TRASH, RECOVER_PATH, SET_RETENTION, SET_HOLD, SET_MODIFICATION_TIME ->
-                true;
+            case DELETE,
+                    RENAME,
+                    RESTORE,
+                    EMPTY_TRASH,
+                    RECOVER_PATH,
+                    SET_RETENTION,
+                    SET_HOLD,
+                    SET_MODIFICATION_TIME,
+                    CHANGE_FEEDS -> true;
             case FEED ->
                 request.getFeed().getDismiss() || request.getFeed().getClaim().getMode() == ClaimFeed.Mode.TAKE_OVER;
             case MAKE_DIRECTORY,

@@ -44,6 +44,7 @@ public final class MetadataState {
     private final TokenTable tokens = new TokenTable();
     private final FeedTable feeds = new FeedTable();
     private final FeedEditor feedEditor;
+    private final IngestTable ingestTable;
     private final GrowingFiles growingFiles;
     private final IdAllocator idAllocator;
     private final Namespace namespace;
@@ -92,6 +93,7 @@ public final class MetadataState {
         header.getTokensList().forEach(tokens::loadToken);
         header.getRevokedHashPrefixesList().forEach(tokens::addRevokedHashPrefix);
         header.getFeedsList().forEach(feeds::putFeed);
+        ingestTable = new IngestTable(namespace, header.getIngestFeedsList());
         feedEditor = new FeedEditor(feeds, namespace, fileEditor, idAllocator, sessions, tokens);
         listeners.add(feedEditor);
         unfencedChunks = new UnfencedChunkCollector(namespace, openFiles);
@@ -162,6 +164,7 @@ public final class MetadataState {
                 .addAllTokens(tokens.listTokens(""))
                 .addAllRevokedHashPrefixes(tokens.getRevokedHashPrefixes())
                 .addAllFeeds(feeds.getFeeds())
+                .addAllIngestFeeds(ingestTable.getFeeds())
                 .mergeFrom(growingFiles.encodeFields())
                 .setChangeClockMillis(namespace.getChangeClockMillis())
                 .setSigningSalt(tokens.getSigningSalt())
@@ -233,6 +236,10 @@ public final class MetadataState {
 
     public FeedTable getFeeds() {
         return feeds;
+    }
+
+    public IngestTable getIngestTable() {
+        return ingestTable;
     }
 
     public TokenTable getTokens() {
@@ -401,6 +408,7 @@ public final class MetadataState {
             case FINISH_SALVAGE -> salvageEditor.finishSalvage(edit.getFinishSalvage(), timeMillis);
             case SET_SURVEYED_GENERATION -> setSurveyedGeneration(edit.getSetSurveyedGeneration());
             case CLEAR_SALVAGED_RANGES_GENERATION -> clearSalvagedRanges(edit.getClearSalvagedRangesGeneration());
+            case ASSIGN_FEED -> ingestTable.assignFeed(edit.getAssignFeed());
             case SKIP_CHUNKS -> fileEditor.skipChunks(edit.getSkipChunks());
             case OPERATION_NOT_SET ->
                 throw new IOException("log entry " + appliedIndex + " has an edit of an unknown type");
@@ -458,6 +466,7 @@ public final class MetadataState {
                         .setRecovery(fileEditor.startRecovery(FilePath.parse(request.getRecoverPath()))));
             }
             case FEED -> {
+                ingestTable.checkClaim(request.getFeed());
                 return createResponse(
                         EditResult.newBuilder().setFeed(feedEditor.applyEdit(sessionId, request.getFeed())));
             }
@@ -487,6 +496,7 @@ public final class MetadataState {
                 return createResponse(
                         EditResult.newBuilder().setEmptyTrash(trashEditor.emptyTrash(request.getEmptyTrash())));
             }
+            case CHANGE_FEEDS -> ingestTable.changeFeeds(request.getChangeFeeds(), timeMillis);
             case SET_RETENTION -> retention.setPolicy(request.getSetRetention());
             case SET_HOLD -> namespace.getHolds().setHold(request.getSetHold(), getOwnerName(sessionId), timeMillis);
             case SET_MODIFICATION_TIME -> {

@@ -120,6 +120,7 @@ public final class TokenTable {
         checkRecord(
                 record.getCanRead() || record.getCanWrite() || record.getCanRecord(),
                 "a token needs at least one permission");
+        checkRecord(!record.getCanIngest() || entry.coversAllPaths(), "the ingest permission needs the prefix \"/\"");
         checkRecord(
                 !record.getCanAdminister()
                         || (record.getCanRead()

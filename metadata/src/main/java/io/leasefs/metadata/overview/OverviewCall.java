@@ -60,7 +60,7 @@ final class OverviewCall implements ConnectionListener<OverviewPage> {
 
     @Override
     public void onClose(Failure cause) {
-        overview.clearStatus().clearRecordings().setFailure(cause);
+        overview.clearStatus().clearRecordings().clearFeeds().setFailure(cause);
         finishCall();
     }
 

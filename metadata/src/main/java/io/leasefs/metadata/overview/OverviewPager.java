@@ -1,6 +1,7 @@
 package io.leasefs.metadata.overview;
 
 import io.leasefs.protocol.wire.ClusterStatus;
+import io.leasefs.protocol.wire.FeedStatus;
 import io.leasefs.protocol.wire.MemberOverview;
 import io.leasefs.protocol.wire.OverviewPage;
 import io.leasefs.protocol.wire.RecordingStatus;
@@ -13,9 +14,11 @@ public final class OverviewPager {
     private static final int MAX_PAGE_BYTES = 64 << 10;
 
     private final Iterator<RecordingStatus> recordings;
+    private final Iterator<FeedStatus> feeds;
     private @Nullable ClusterStatus unsentStatus;
 
-    public OverviewPager(ClusterStatus status, RecordingMonitor monitor) {
+    public OverviewPager(ClusterStatus status, RecordingMonitor monitor, Iterator<FeedStatus> feeds) {
+        this.feeds = feeds;
         unsentStatus = status;
         recordings = status.getServer().getIsLeader() ? monitor.iterateRecordings() : Collections.emptyIterator();
     }
@@ -26,14 +29,20 @@ public final class OverviewPager {
             content.setStatus(unsentStatus);
             unsentStatus = null;
         }
-        for (int pageBytes = 0; pageBytes < MAX_PAGE_BYTES && recordings.hasNext(); ) {
+        int pageBytes = 0;
+        while (pageBytes < MAX_PAGE_BYTES && recordings.hasNext()) {
             RecordingStatus recording = recordings.next();
             content.addRecordings(recording);
             pageBytes += recording.getSerializedSize();
         }
+        while (pageBytes < MAX_PAGE_BYTES && feeds.hasNext()) {
+            FeedStatus feed = feeds.next();
+            content.addFeeds(feed);
+            pageBytes += feed.getSerializedSize();
+        }
         return OverviewPage.newBuilder()
                 .setContent(content)
-                .setHasMore(recordings.hasNext())
+                .setHasMore(recordings.hasNext() || feeds.hasNext())
                 .build();
     }
 }

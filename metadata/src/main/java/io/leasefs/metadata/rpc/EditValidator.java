@@ -6,6 +6,7 @@ import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.FeedDefinition;
 import java.util.List;
 
 /** Refuses the edits that are invalid in every state, so that they never reach the log. */
@@ -55,6 +56,10 @@ final class EditValidator {
             case SET_HOLD -> List.of(request.getSetHold().getPath());
             case SET_MODIFICATION_TIME ->
                 List.of(request.getSetModificationTime().getPath());
+            case CHANGE_FEEDS ->
+                request.getChangeFeeds().getFeedsList().stream()
+                        .map(FeedDefinition::getDirectory)
+                        .toList();
             case ADD_CHUNKS, SEAL_CHUNKS, CLOSE, ABANDON -> List.of();
             case OPERATION_NOT_SET ->
                 throw LeaseFsException.create(ErrorCode.INVALID_ARGUMENT, "the edit has no known operation");

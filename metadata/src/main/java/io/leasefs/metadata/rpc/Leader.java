@@ -1,6 +1,7 @@
 package io.leasefs.metadata.rpc;
 
 import io.leasefs.metadata.config.MetadataSettings;
+import io.leasefs.metadata.ingest.IngestManager;
 import io.leasefs.metadata.lease.EpochSteps;
 import io.leasefs.metadata.lease.LeaseClock;
 import io.leasefs.metadata.lease.SessionMonitor;
@@ -22,9 +23,11 @@ import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.FeedStatus;
 import io.leasefs.protocol.wire.LeaseId;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -42,6 +45,7 @@ public final class Leader implements LeaderContext {
     private final SessionMonitor sessionMonitor;
     private final LifecycleManager lifecycle;
     private final GrowthRecorder growthRecorder;
+    private final IngestManager ingest;
     private final RequestHandler requestHandler;
     private final NamespaceBudget namespaceBudget;
     private final CompletedCommands completedCommands = new CompletedCommands();
@@ -78,6 +82,7 @@ public final class Leader implements LeaderContext {
                 expiryClock,
                 () -> storage.getLeader().getRepair().canDeleteReplicas() ? storage.measureSpace() : null);
         namespaceBudget = new NamespaceBudget(state, Runtime.getRuntime().maxMemory(), this::isRetriedEdit);
+        ingest = new IngestManager(loop, this, state.getIngestTable());
         requestHandler = new RequestHandler(
                 term,
                 settings,
@@ -88,16 +93,19 @@ public final class Leader implements LeaderContext {
                 sessionMonitor,
                 epochSteps,
                 lifecycle,
+                ingest,
                 completedCommands);
     }
 
     public void start() {
         storage.onLeaderStart(this);
+        ingest.start();
         leaseClock.start(this::runPeriodicWork);
     }
 
     public void stop() {
         storage.onLeaderStop();
+        ingest.stop();
         leaseClock.stop();
         editBatcher.close();
         readBatcher.close();
@@ -133,6 +141,11 @@ public final class Leader implements LeaderContext {
     public void describeLifecycle(ClusterStatus.Builder status) {
         lifecycle.describeLifecycle(status);
         namespaceBudget.addAlerts(status);
+        status.mergeFrom(ingest.getDiagnosis().summarizeFeeds());
+    }
+
+    public Iterator<FeedStatus> iterateFeeds() {
+        return ingest.getDiagnosis().iterateFeeds();
     }
 
     /** Calls back with a success once the applied state is known to hold every committed edit. */
@@ -212,6 +225,7 @@ public final class Leader implements LeaderContext {
                 growthRecorder.runPeriodicWork();
             }
             reclaimInodes();
+            ingest.runPeriodicWork();
         }
         storage.getLeader().runPeriodicWork();
     }

@@ -2,6 +2,7 @@ package io.leasefs.metadata.rpc;
 
 import com.google.protobuf.ByteString;
 import io.leasefs.metadata.config.MetadataSettings;
+import io.leasefs.metadata.ingest.IngestManager;
 import io.leasefs.metadata.lease.EpochSteps;
 import io.leasefs.metadata.lease.SessionMonitor;
 import io.leasefs.metadata.lifecycle.LifecycleManager;
@@ -24,6 +25,7 @@ import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.FileLease;
+import io.leasefs.protocol.wire.IngestHeartbeat;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.Pipeline;
@@ -46,6 +48,7 @@ final class RequestHandler {
     private final SessionMonitor sessionMonitor;
     private final EpochSteps epochSteps;
     private final LifecycleManager lifecycle;
+    private final IngestManager ingest;
     private final NamespaceReader reader;
     private final CompletedCommands completedCommands;
     private final MetadataResponse pingResponse;
@@ -60,6 +63,7 @@ final class RequestHandler {
             SessionMonitor sessionMonitor,
             EpochSteps epochSteps,
             LifecycleManager lifecycle,
+            IngestManager ingest,
             CompletedCommands completedCommands) {
         this.completedCommands = completedCommands;
         this.pingResponse = MetadataResponse.newBuilder().setLeaderTerm(term).build();
@@ -71,6 +75,7 @@ final class RequestHandler {
         this.readBatcher = readBatcher;
         this.sessionMonitor = sessionMonitor;
         this.lifecycle = lifecycle;
+        this.ingest = ingest;
         this.reader = new NamespaceReader(state, storage, editBatcher, settings.chunkSizeBytes());
     }
 
@@ -115,6 +120,11 @@ final class RequestHandler {
                 answerRead(
                         caller,
                         response -> response.setRetention(lifecycle.describeRetention(request.getRetentionPath())));
+            case INGEST_HEARTBEAT -> answerHeartbeat(request.getIngestHeartbeat(), caller);
+            case LIST_FEEDS ->
+                answerRead(
+                        caller,
+                        response -> response.setFeedPage(ingest.getDiagnosis().listFeeds(request.getListFeeds())));
             case ALLOCATE -> allocatePipeline(request.getAllocate(), caller);
             case REPORT_BAD_REPLICA ->
                 callback.accept(runRead(response -> {
@@ -178,6 +188,21 @@ final class RequestHandler {
             state.getSessions().checkSession(sessionId);
             return response;
         });
+    }
+
+    private void answerHeartbeat(IngestHeartbeat heartbeat, Caller caller) {
+        MetadataResponse admission = runRead(response -> {
+            ingest.recordHeartbeat(heartbeat);
+            return response;
+        });
+        runAfterBarrier(
+                caller,
+                () -> caller.callback()
+                        .accept(
+                                admission.hasFailure()
+                                        ? admission
+                                        : runRead(response ->
+                                                response.setIngestHeartbeat(ingest.answerHeartbeat(heartbeat)))));
     }
 
     private void allocatePipeline(AllocatePipeline request, Caller caller) {

@@ -14,6 +14,8 @@ public enum Permission {
     RECORD,
     /** {@link #RECORD}, and also overwrite, rename and delete. It does not include {@link #READ}. */
     WRITE,
+    /** {@link #RECORD}, and also act as an ingest server, which gets the cameras' passwords. It needs the prefix "/". */
+    INGEST,
     /** Run operator commands and manage tokens. It includes the other permissions, and needs the prefix "/". */
     ADMIN;
 
@@ -27,7 +29,10 @@ public enum Permission {
                 .setCanRead(isAdmin || permissions.contains(READ))
                 .setCanWrite(isAdmin || permissions.contains(WRITE))
                 .setCanAdminister(isAdmin)
-                .setCanRecord(permissions.contains(RECORD) && !isAdmin && !permissions.contains(WRITE))
+                .setCanRecord((permissions.contains(RECORD) || permissions.contains(INGEST))
+                        && !isAdmin
+                        && !permissions.contains(WRITE))
+                .setCanIngest(permissions.contains(INGEST) && !isAdmin)
                 .build();
     }
 
@@ -36,6 +41,7 @@ public enum Permission {
             case READ -> token.getCanRead();
             case RECORD -> token.getCanRecord() || token.getCanWrite();
             case WRITE -> token.getCanWrite();
+            case INGEST -> token.getCanIngest() || token.getCanAdminister();
             case ADMIN -> token.getCanAdminister();
         };
     }

@@ -6,6 +6,7 @@ public record Notice(Kind kind, String message) {
         FILE_STARTED,
         FILE_RECOVERED,
         UPLOAD_FAILED,
+        UPLOAD_REFUSED,
         OUTAGE_STARTED,
         OUTAGE_ENDED,
         SPOOL_FULL,

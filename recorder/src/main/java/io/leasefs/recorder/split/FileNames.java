@@ -21,8 +21,9 @@ import java.util.stream.LongStream;
  *
  * @param pattern a strftime pattern, or a plain path if there is no segment time
  * @param segmentMillis 0 if the recording does not roll over
+ * @param phaseMillis the time after each multiple of the segment time at which it does
  */
-public record FileNames(String pattern, long segmentMillis) {
+public record FileNames(String pattern, long segmentMillis, long phaseMillis) {
     /** Ends the name of a file that holds the input which belongs in no playable file. */
     public static final String UNPARSED_SUFFIX = ".unparsed";
 
@@ -47,6 +48,10 @@ public record FileNames(String pattern, long segmentMillis) {
             Map.entry("z", "xx"),
             Map.entry("Z", "'UTC'"),
             Map.entry("%", "'%'"));
+
+    public FileNames(String pattern, long segmentMillis) {
+        this(pattern, segmentMillis, 0);
+    }
 
     /** Throws an {@link IllegalArgumentException} if the pattern is invalid, or gives consecutive files the same name. */
     public static FileNames createSeries(String pattern, Duration segmentTime) {
@@ -80,9 +85,9 @@ public record FileNames(String pattern, long segmentMillis) {
         return findExtension().isPresent() && !hasMediaExtension();
     }
 
-    /** Returns the last multiple of the segment time at {@code timeMillis}. */
+    /** Returns the time of the last roll-over at {@code timeMillis}. */
     public long getPeriod(long timeMillis) {
-        return isSeries() ? timeMillis - Math.floorMod(timeMillis, segmentMillis) : 0;
+        return isSeries() ? timeMillis - Math.floorMod(timeMillis - phaseMillis, segmentMillis) : 0;
     }
 
     /** The later files of a period have their {@code index} before the extension, so that names sort in order. */

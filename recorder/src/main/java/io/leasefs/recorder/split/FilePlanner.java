@@ -35,6 +35,7 @@ final class FilePlanner {
     private final FileNames names;
     private final ArrayDeque<PlannedFile> files = new ArrayDeque<>();
     private final TreeMap<Long, Replacement> replacementsByOffset = new TreeMap<>();
+    private final ArrayDeque<Checkpoint> entryPoints = new ArrayDeque<>();
     private final long unparsedEndOffset;
     private long recordedEndOffset;
     private Content content = Content.NONE;
@@ -77,6 +78,11 @@ final class FilePlanner {
         return files.peekFirst();
     }
 
+    /** Returns the scanned entry points from the spool's checkpoint on. */
+    Iterable<Checkpoint> getEntryPoints() {
+        return entryPoints;
+    }
+
     int getFileCount() {
         return files.size();
     }
@@ -103,6 +109,10 @@ final class FilePlanner {
             progress.clearOpenFile();
         }
         spool.setProgress(progress.build());
+        while (!entryPoints.isEmpty()
+                && entryPoints.getFirst().getOffset() < progress.getCheckpoint().getOffset()) {
+            entryPoints.removeFirst();
+        }
         replacementsByOffset
                 .headMap(Math.min(target.offset(), progress.getCheckpoint().getOffset()))
                 .clear();
@@ -133,6 +143,7 @@ final class FilePlanner {
     /** @param isLast whether the live file ends here, and no other follows in this process */
     void addEntryPoint(EntryPoint entryPoint, boolean isLast) throws IOException {
         Checkpoint position = Checkpoints.convertToCheckpoint(entryPoint.position());
+        entryPoints.add(position);
         long endOffset = entryPoint.previousEndOffset();
         Replacement replacement = entryPoint.previousEndReplacement();
         // With a replacement, the previous file does not list the frames between the two offsets.

@@ -97,6 +97,10 @@ public final class StreamSplitter {
         return scan.getPlanner().findFirstFile();
     }
 
+    Iterable<Checkpoint> getEntryPoints() {
+        return scan.getPlanner().getEntryPoints();
+    }
+
     /** Plans the files again from the spool's progress. */
     public void restartScan() {
         scan = new InputScan(spool, settings, monitor, schedule);

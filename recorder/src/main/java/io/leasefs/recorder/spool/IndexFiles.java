@@ -36,6 +36,10 @@ final class IndexFiles {
         this.storage = storage;
     }
 
+    static boolean isIndexFile(String name) {
+        return name.equals(INDEX_NAME) || name.equals(COPY_NAME);
+    }
+
     Optional<SpoolIndex> readIndex() throws IOException {
         ByteBuffer indexBytes = storage.readFile(INDEX_NAME);
         ByteBuffer copyBytes = storage.readFile(COPY_NAME);

@@ -101,7 +101,10 @@ public final class InputReader {
         }
         hasRestoredMarker = false;
         block.position(0).limit(Math.max(0, byteCount));
-        if (byteCount < 0) {
+        if (byteCount == InputSource.GAP) {
+            spool.addInputGap();
+            loop.requestStep();
+        } else if (byteCount < 0) {
             state = State.ENDED;
         } else if (byteCount == 0) {
             state = State.WAITING;

@@ -7,6 +7,9 @@ import java.util.Optional;
 
 /** The stream that a recorder stores. Only the recorder's loop calls it, and no method may wait for input. */
 public interface InputSource {
+    /** The result of {@link #peekBytes} between two streams, of which the second does not continue the first. */
+    int GAP = -2;
+
     /**
      * Identifies an input that can outlive a recorder, such as a pipe. A later recorder with an equal identity receives the
      * first byte that the earlier one has not consumed.
@@ -26,7 +29,7 @@ public interface InputSource {
     }
 
     /**
-     * Puts the next bytes into the direct buffer {@code target}, and returns their count: 0 if there are none yet, and -1 at
+     * Puts the next bytes into the direct buffer {@code target}, and returns their count: 0 if there are none yet, {@link #GAP}, or -1 at
      * the end. An input with an {@link Identity} keeps them until {@link #moveBytes} or {@link #consumeBytes}.
      */
     int peekBytes(ByteBuffer target) throws IOException;

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -136,6 +137,11 @@ public final class Spool {
     public @Nullable Gap findGap(long offset) {
         Map.Entry<Long, Long> gap = gapEndsByStartOffset.ceilingEntry(offset);
         return gap == null ? null : new Gap(gap.getKey(), gap.getValue());
+    }
+
+    /** Returns the offset of the last gap at or before {@code offset} that this process knows, or 0. */
+    public long getStreamStartOffset(long offset) {
+        return Objects.requireNonNullElse(gapEndsByStartOffset.floorKey(offset), 0L);
     }
 
     /** Returns the arrival of the stored byte at {@code offset}. Its time is the present one if the stored one is damaged. */
@@ -264,6 +270,17 @@ public final class Spool {
                     }
                 },
                 handler);
+    }
+
+    /** Returns whether {@code storage} has an index. Without one it has no input that the cluster lacks. */
+    public static boolean hasIndex(SpoolStorage storage) throws IOException {
+        return storage.listFiles().stream().anyMatch(IndexFiles::isIndexFile);
+    }
+
+    /** The next input does not continue the stored input. */
+    void addInputGap() {
+        addGap(log.getEndOffset());
+        isIndexStale = true;
     }
 
     SpoolStorage getStorage() {

@@ -53,6 +53,7 @@ public final class ClaimedFeed implements Destination {
 
     private final List<CompletableFuture<?>> closes = new ArrayList<>();
     private final boolean isDrain;
+    private final String ingestServerName;
     private Mode mode;
     private @Nullable IndexedFile lastRecording;
     private @Nullable CompletableFuture<IndexedFile> nextFile;
@@ -60,27 +61,41 @@ public final class ClaimedFeed implements Destination {
     private long nextFileRetryMillis;
 
     private ClaimedFeed(
-            RecorderLoop loop, FeedClient feeds, FeedOwner owner, FileNames names, Mode mode, boolean isDrain) {
+            RecorderLoop loop,
+            FeedClient feeds,
+            FeedOwner owner,
+            FileNames names,
+            Mode mode,
+            boolean isDrain,
+            String ingestServerName) {
         this.loop = loop;
         this.feeds = feeds;
         this.owner = owner;
         this.names = names;
         this.mode = mode;
         this.isDrain = isDrain;
+        this.ingestServerName = ingestServerName;
         recordingOpener = new FileOpener(feeds, names, "", path -> feeds.createFile(owner, path));
         unparsedOpener = new FileOpener(feeds, names, FileNames.UNPARSED_SUFFIX, path -> feeds.createFile(owner, path));
         leadMillis = loop.getRandom().nextLong(30_000, 90_000);
     }
 
+    /** If {@code ingestServerName} is not empty, the claims need its assignment, and the leader monitors the camera itself. */
     public static ClaimedFeed createForRecording(
-            RecorderLoop loop, FeedClient feeds, FeedOwner owner, FileNames names, boolean shouldTakeOver) {
-        return new ClaimedFeed(loop, feeds, owner, names, shouldTakeOver ? Mode.TAKE_OVER : Mode.START, false);
+            RecorderLoop loop,
+            FeedClient feeds,
+            FeedOwner owner,
+            FileNames names,
+            boolean shouldTakeOver,
+            String ingestServerName) {
+        return new ClaimedFeed(
+                loop, feeds, owner, names, shouldTakeOver ? Mode.TAKE_OVER : Mode.START, false, ingestServerName);
     }
 
     /** Another recorder may own the feed of {@code owner}, so the files of a drain form a feed of their own. */
     public static ClaimedFeed createForDrain(RecorderLoop loop, FeedClient feeds, FeedOwner owner, FileNames names) {
         String name = owner.getName() + DRAIN_INFIX + Long.toHexString(owner.getRecorderId());
-        return new ClaimedFeed(loop, feeds, owner.toBuilder().setName(name).build(), names, Mode.START, true);
+        return new ClaimedFeed(loop, feeds, owner.toBuilder().setName(name).build(), names, Mode.START, true, "");
     }
 
     @Override
@@ -96,7 +111,8 @@ public final class ClaimedFeed implements Destination {
     @Override
     public boolean canRecover(LeaseFsException error, boolean isAcquired) {
         boolean isRefused = error.getCode() == ErrorCode.LEASE_HELD || error.getCode() == ErrorCode.LEASE_LOST;
-        return !isPermanent(error) && (isAcquired || !isRefused);
+        // The recorder of an ingest server keeps spooling, because nobody would restart it with the same spool.
+        return (!isPermanent(error) || !ingestServerName.isEmpty()) && (isAcquired || !isRefused);
     }
 
     @Override
@@ -172,10 +188,13 @@ public final class ClaimedFeed implements Destination {
 
     @Override
     public CompletableFuture<?> markSourceEnded(boolean isTruncated) {
-        return isDrain ? CompletableFuture.completedFuture(true) : feeds.markSourceEnded(owner);
+        return isDrain || !ingestServerName.isEmpty()
+                ? CompletableFuture.completedFuture(true)
+                : feeds.markSourceEnded(owner);
     }
 
-    private static boolean isPermanent(LeaseFsException error) {
+    @Override
+    public boolean isPermanent(LeaseFsException error) {
         return PERMANENT_ERRORS.contains(error.getCode())
                 && !(error instanceof UnauthenticatedException refusal && refusal.isTokenSuspended());
     }
@@ -215,7 +234,9 @@ public final class ClaimedFeed implements Destination {
                 ClaimFeed.newBuilder()
                         .setMode(claimMode)
                         .setRecorderId(owner.getRecorderId())
+                        .setIngestServerName(name.equals(owner.getName()) ? ingestServerName : "")
                         .setIsSeries(names.isSeries()
+                                && ingestServerName.isEmpty()
                                 && !name.endsWith(DRAIN_INFIX + Long.toHexString(owner.getRecorderId())))
                         .build());
     }

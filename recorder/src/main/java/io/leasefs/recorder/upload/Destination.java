@@ -18,6 +18,11 @@ public interface Destination {
     /** Returns whether {@link #acquireAccess} is to be called again after {@code error}. */
     boolean canRecover(LeaseFsException error, boolean isAcquired);
 
+    /** Returns whether {@code error} lasts until an operator acts. */
+    default boolean isPermanent(LeaseFsException error) {
+        return false;
+    }
+
     /** Waits for the lease recovery of an earlier file, and returns its length, or nothing if that stays unknown. */
     CompletableFuture<OptionalLong> fetchRecoveredLength(OpenFileRecord file);
 

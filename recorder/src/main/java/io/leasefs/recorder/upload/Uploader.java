@@ -320,7 +320,8 @@ public final class Uploader {
         String message = ErrorMessages.describeError(error);
         boolean isRepeated = message.equals(lastFailure);
         if (!isRepeated) {
-            loop.reportNotice(Notice.Kind.UPLOAD_FAILED, message);
+            loop.reportNotice(
+                    destination.isPermanent(error) ? Notice.Kind.UPLOAD_REFUSED : Notice.Kind.UPLOAD_FAILED, message);
         }
         if (isRepeated || error.getCode() != ErrorCode.LEASE_LOST) {
             retryMillis = loop.getNowMillis() + RETRY_DELAY_MILLIS;

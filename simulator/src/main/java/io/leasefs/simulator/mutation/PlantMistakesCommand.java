@@ -70,7 +70,7 @@ public final class PlantMistakesCommand implements Callable<Integer> {
             try {
                 mistake.compileClasses(homeDirectory, classDirectory);
                 isEveryMistakeCaught &=
-                        replaySeed == null ? runSeeds(mistake, classDirectory) : printTrace(classDirectory);
+                        replaySeed == null ? runSeeds(mistake, classDirectory) : printTrace(mistake, classDirectory);
             } catch (IOException error) {
                 System.err.println(error.getMessage());
                 isEveryMistakeCaught = false;
@@ -101,6 +101,7 @@ public final class PlantMistakesCommand implements Callable<Integer> {
     /** Seeds start in order and always finish, so the lowest failed seed does not depend on the thread count. */
     private boolean runSeeds(Mistake mistake, Path classDirectory) throws IOException, InterruptedException {
         Process process = createSimulator(
+                        mistake,
                         classDirectory,
                         "--first-seed=" + firstSeed,
                         "--seeds=" + seedCount,
@@ -135,18 +136,21 @@ public final class PlantMistakesCommand implements Callable<Integer> {
     }
 
     /** Returns whether the seed fails. */
-    private boolean printTrace(Path classDirectory) throws IOException, InterruptedException {
-        ProcessBuilder simulator = createSimulator(classDirectory, "--replay=" + replaySeed);
+    private boolean printTrace(Mistake mistake, Path classDirectory) throws IOException, InterruptedException {
+        ProcessBuilder simulator = createSimulator(mistake, classDirectory, "--replay=" + replaySeed);
         return simulator.redirectOutput(Redirect.INHERIT).start().waitFor() != 0;
     }
 
-    private static ProcessBuilder createSimulator(Path classDirectory, String... arguments) {
+    private static ProcessBuilder createSimulator(Mistake mistake, Path classDirectory, String... arguments) {
         var command = new ArrayList<String>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
         command.add("--class-path=" + classDirectory + File.pathSeparator + System.getProperty("java.class.path"));
         command.add(SimulatorCommand.class.getName());
         command.addAll(List.of(arguments));
+        if (mistake.expectedChecks().getFirst().startsWith("ingest-")) {
+            command.add("--ingest");
+        }
         return new ProcessBuilder(command).redirectError(Redirect.INHERIT);
     }
 }

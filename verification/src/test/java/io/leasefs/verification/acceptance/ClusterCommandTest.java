@@ -60,7 +60,7 @@ class ClusterCommandTest {
         JsonNode status = commands.runCommand("cluster", "status", "--json").parseJson();
         assertThat(status.get("gateway_url").asText()).isEqualTo("http://127.0.0.1:" + (ports.getBasePort() + 6));
         assertThat(status.findValuesAsText("role"))
-                .containsExactly("metadata", "metadata", "metadata", "chunk", "chunk", "chunk", "gateway");
+                .containsExactly("metadata", "metadata", "metadata", "chunk", "chunk", "chunk", "gateway", "ingest");
         assertThat(status.findValuesAsText("running")).containsOnly("true");
         assertThat(status.findValuesAsText("leader")).containsOnlyOnce("true");
         for (JsonNode node : status.get("nodes")) {

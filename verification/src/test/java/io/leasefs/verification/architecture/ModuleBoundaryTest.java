@@ -24,6 +24,7 @@ class ModuleBoundaryTest {
                     "io.leasefs.media",
                     "io.leasefs.client",
                     "io.leasefs.recorder",
+                    "io.leasefs.ingest",
                     "io.leasefs.metadata",
                     "io.leasefs.chunkserver",
                     "io.leasefs.http",
@@ -38,6 +39,7 @@ class ModuleBoundaryTest {
                     "|",
                     "cli|http|gateway|monitoring|mount",
                     "recorder\\.spool\\.SpoolDirectory",
+                    "ingest\\.(node|ffmpeg)",
                     "protocol\\.(transport|io|config|credentials|security\\.(Token|Certificates))",
                     "client\\.(ClientConfig|LeaseFsClient|LeaseFsInputStream|BlockingCalls)",
                     "metadata\\.(raft|audit\\.(AuditArchive|AuditFiles|FileAuditLog)|overview\\.GatewayFile|MetadataNode)",
@@ -57,6 +59,7 @@ class ModuleBoundaryTest {
                 "media",
                 "client",
                 "recorder",
+                "ingest",
                 "metadata",
                 "chunkserver",
                 "gateway",
@@ -70,9 +73,10 @@ class ModuleBoundaryTest {
         }
         architecture = architecture
                 .whereLayer("client")
-                .mayOnlyBeAccessedByLayers("recorder", "gateway", "monitoring", "mount", "cli");
+                .mayOnlyBeAccessedByLayers("recorder", "ingest", "gateway", "monitoring", "mount", "cli");
         architecture = architecture.whereLayer("media").mayNotAccessAnyLayer();
-        architecture = architecture.whereLayer("recorder").mayOnlyBeAccessedByLayers("cli");
+        architecture = architecture.whereLayer("recorder").mayOnlyBeAccessedByLayers("ingest", "cli");
+        architecture = architecture.whereLayer("ingest").mayOnlyBeAccessedByLayers("cli");
         architecture = architecture.whereLayer("monitoring").mayOnlyBeAccessedByLayers("cli");
         architecture.whereLayer("cli").mayNotBeAccessedByAnyLayer().check(PRODUCT_CLASSES);
     }

@@ -1,0 +1,33 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.leasefs</groupId>
+    <artifactId>leasefs-parent</artifactId>
+    <version>0.4.0</version>
+  </parent>
+  <artifactId>leasefs-ingest</artifactId>
+  <description>The ingest server, which records the cameras that the cluster assigns to it.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.leasefs</groupId>
+      <artifactId>leasefs-recorder</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.leasefs</groupId>
+      <artifactId>leasefs-client</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.leasefs</groupId>
+      <artifactId>leasefs-testkit-servers</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+
+</project>

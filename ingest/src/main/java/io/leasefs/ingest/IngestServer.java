@@ -1,0 +1,249 @@
+package io.leasefs.ingest;
+
+import io.leasefs.client.AsyncClient;
+import io.leasefs.client.FeedClient;
+import io.leasefs.client.runtime.Failures;
+import io.leasefs.protocol.error.ErrorMessages;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.runtime.PauseTolerantClock;
+import io.leasefs.protocol.wire.AssignmentVersion;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.IngestFeed;
+import io.leasefs.protocol.wire.IngestHeartbeat;
+import io.leasefs.protocol.wire.IngestHeartbeatResponse;
+import io.leasefs.protocol.wire.ReceiverStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The logic of one ingest server, confined to one loop, which never touches a disk. It records the feeds of the leader's last
+ * answer, for however long no other answer comes.
+ */
+public final class IngestServer {
+    /** The longest time that {@link #stopServer} takes. */
+    public static final Duration STOP_TIMEOUT = Duration.ofSeconds(40);
+
+    private static final Logger LOG = LoggerFactory.getLogger(IngestServer.class);
+    private static final long TICK_NANOS = Duration.ofMillis(250).toNanos();
+    private static final long STATUS_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
+
+    /** Exceeds the leader's timeout for a handover. */
+    private static final long HANDOVER_TIMEOUT_NANOS = Duration.ofSeconds(25).toNanos();
+
+    /** Without a leader for this long, a server that stops can neither hand over its feeds nor close its files. */
+    private static final long LEADER_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
+
+    /** Below the limit of a request. */
+    private static final int MAX_STATUS_BYTES = 56 << 10;
+
+    private record SentStatus(ReceiverStatus status, long timeNanos) {}
+
+    private final EventLoop loop;
+    private final IngestContext context;
+    private final FeedClient feeds;
+    private final PauseTolerantClock clock;
+    private final Map<String, FeedWorker> workersByDirectory = new LinkedHashMap<>();
+    private final Map<String, SentStatus> sentStatusesByDirectory = new HashMap<>();
+    private final List<FeedSpool> spools = new ArrayList<>();
+    private final CompletableFuture<Boolean> stopResult = new CompletableFuture<>();
+    private AssignmentVersion version = AssignmentVersion.getDefaultInstance();
+    private boolean isHeartbeatPending;
+    private boolean isStopping;
+    private boolean hasReportedStop;
+    private long stopNanos;
+    private long lastResponseNanos;
+    private String lastFailure = "";
+
+    public IngestServer(EventLoop loop, IngestHost host, AsyncClient client, IngestSettings settings) {
+        this.loop = loop;
+        context = new IngestContext(host, client, settings);
+        feeds = new FeedClient(client);
+        clock = new PauseTolerantClock(loop, TICK_NANOS);
+    }
+
+    /** Any thread may call it, once. {@code spoolNames} are the spools that earlier processes have left. */
+    public void startServer(List<String> spoolNames) {
+        loop.execute(() -> {
+            for (String name : spoolNames) {
+                FeedSpool spool = addSpool(name);
+                spool.getLoop().execute(spool::drainSpool);
+            }
+            runTick();
+        });
+    }
+
+    /** Hands over the feeds, and returns whether the cluster then has all spooled input. Any thread may call it, once. */
+    public CompletableFuture<Boolean> stopServer() {
+        loop.execute(() -> {
+            isStopping = true;
+            stopNanos = clock.getNanos();
+        });
+        return stopResult;
+    }
+
+    private void runTick() {
+        if (stopResult.isDone()) {
+            return;
+        }
+        loop.schedule(TICK_NANOS, this::runTick);
+        long nowNanos = clock.getNanos();
+        spools.removeIf(FeedSpool::isClosed);
+        List<ReceiverStatus> statuses = advanceFeeds(nowNanos);
+        if (!isHeartbeatPending) {
+            sendHeartbeat(statuses, nowNanos);
+        }
+        if (isStopping) {
+            advanceStop(nowNanos);
+        }
+    }
+
+    private List<ReceiverStatus> advanceFeeds(long nowNanos) {
+        return workersByDirectory.values().stream()
+                .map(worker -> worker.advanceFeed(nowNanos))
+                .toList();
+    }
+
+    private void advanceStop(long nowNanos) {
+        long leaderSilenceNanos = nowNanos - Math.max(stopNanos, lastResponseNanos);
+        boolean isHandoverOver =
+                leaderSilenceNanos > LEADER_TIMEOUT_NANOS || nowNanos - stopNanos > HANDOVER_TIMEOUT_NANOS;
+        if (isHandoverOver) {
+            assignFeeds(List.of(), nowNanos);
+        }
+        if ((spools.isEmpty() && (hasReportedStop || isHandoverOver))
+                || leaderSilenceNanos > LEADER_TIMEOUT_NANOS * 3 / 2
+                || nowNanos - stopNanos > STOP_TIMEOUT.toNanos()) {
+            stopResult.complete(spools.isEmpty());
+        }
+    }
+
+    private void sendHeartbeat(List<ReceiverStatus> statuses, long nowNanos) {
+        IngestSettings settings = context.settings();
+        IngestHeartbeat heartbeat = IngestHeartbeat.newBuilder()
+                .setServerName(settings.name())
+                .setStorageId(settings.storageId())
+                .setFailureDomain(settings.failureDomain())
+                .setMaxFeedCount(settings.maxFeedCount())
+                .setIsStopping(isStopping)
+                .setVersion(version)
+                .setDrainBytes(
+                        spools.stream().mapToLong(FeedSpool::getDrainBytes).sum())
+                .addAllStatuses(selectStatuses(statuses, nowNanos))
+                .build();
+        isHeartbeatPending = true;
+        feeds.sendHeartbeat(heartbeat)
+                .whenCompleteAsync(
+                        (response, error) -> {
+                            isHeartbeatPending = false;
+                            hasReportedStop = heartbeat.getIsStopping();
+                            if (error == null) {
+                                handleResponse(response);
+                            } else {
+                                handleFailure(error);
+                            }
+                        },
+                        loop);
+    }
+
+    /** Returns the statuses that have changed or are old, those that were sent longest ago first. */
+    private List<ReceiverStatus> selectStatuses(List<ReceiverStatus> statuses, long nowNanos) {
+        var dueStatuses = new ArrayList<SentStatus>();
+        for (ReceiverStatus status : statuses) {
+            SentStatus sent = sentStatusesByDirectory.get(status.getDirectory());
+            if (sent == null
+                    || nowNanos - sent.timeNanos() >= STATUS_INTERVAL_NANOS
+                    || hasChanged(sent.status(), status)) {
+                dueStatuses.add(new SentStatus(status, sent == null ? -1 : sent.timeNanos()));
+            }
+        }
+        dueStatuses.sort(Comparator.comparingLong(SentStatus::timeNanos));
+        var selectedStatuses = new ArrayList<ReceiverStatus>();
+        int byteCount = 0;
+        for (SentStatus due : dueStatuses) {
+            byteCount += due.status().getSerializedSize() + Integer.BYTES;
+            if (byteCount > MAX_STATUS_BYTES) {
+                break;
+            }
+            selectedStatuses.add(due.status());
+            sentStatusesByDirectory.put(due.status().getDirectory(), new SentStatus(due.status(), nowNanos));
+        }
+        return selectedStatuses;
+    }
+
+    private static boolean hasChanged(ReceiverStatus before, ReceiverStatus after) {
+        return before.getState() != after.getState()
+                || before.getHasOverlap() != after.getHasOverlap()
+                || !before.getStoredKeyFrame().equals(after.getStoredKeyFrame());
+    }
+
+    private void handleResponse(IngestHeartbeatResponse response) {
+        long nowNanos = clock.getNanos();
+        lastResponseNanos = nowNanos;
+        lastFailure = "";
+        if (!response.getVersion().equals(version) && !(isStopping && nowNanos - stopNanos > HANDOVER_TIMEOUT_NANOS)) {
+            if (response.getVersion().getTermNonce() != version.getTermNonce()) {
+                sentStatusesByDirectory.clear();
+            }
+            version = response.getVersion();
+            assignFeeds(response.getFeedsList(), nowNanos);
+            var _ = advanceFeeds(nowNanos);
+        }
+        response.getStoredKeyFramesMap().forEach((directory, keyFrame) -> {
+            FeedWorker worker = workersByDirectory.get(directory);
+            if (worker != null) {
+                worker.setWriterKeyFrame(keyFrame);
+            }
+        });
+    }
+
+    private void handleFailure(Throwable error) {
+        sentStatusesByDirectory.clear();
+        if (Failures.unwrapError(error).getCode() == ErrorCode.ALREADY_EXISTS) {
+            // Both servers of that name would pass the check of a claim, and fence each other in turn.
+            version = AssignmentVersion.getDefaultInstance();
+            assignFeeds(List.of(), clock.getNanos());
+        }
+        String message = ErrorMessages.describeError(error);
+        if (!message.equals(lastFailure)) {
+            lastFailure = message;
+            LOG.warn("The heartbeat has failed, and is retried: {}", message);
+        }
+    }
+
+    private void assignFeeds(List<IngestFeed> assignedFeeds, long nowNanos) {
+        var removedDirectories = new LinkedHashSet<>(workersByDirectory.keySet());
+        for (IngestFeed feed : assignedFeeds) {
+            String directory = feed.getDefinition().getDirectory();
+            removedDirectories.remove(directory);
+            workersByDirectory
+                    .computeIfAbsent(directory, _ -> new FeedWorker(context, this::createSpool, feed, nowNanos))
+                    .setFeed(feed, nowNanos);
+        }
+        for (String directory : removedDirectories) {
+            LOG.info("{}: no longer received here", directory);
+            Objects.requireNonNull(workersByDirectory.remove(directory)).retireReceivers();
+            sentStatusesByDirectory.remove(directory);
+        }
+    }
+
+    private FeedSpool createSpool() {
+        return addSpool(HexFormat.of().toHexDigits(loop.getRandom().nextLong()));
+    }
+
+    private FeedSpool addSpool(String name) {
+        var spool = new FeedSpool(context, name);
+        spools.add(spool);
+        return spool;
+    }
+}

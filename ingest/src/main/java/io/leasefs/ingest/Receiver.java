@@ -1,0 +1,265 @@
+package io.leasefs.ingest;
+
+import com.google.common.base.Ascii;
+import io.leasefs.ingest.camera.CameraInput;
+import io.leasefs.protocol.FeedDefinitions;
+import io.leasefs.protocol.error.ErrorMessages;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.wire.FeedDefinition;
+import io.leasefs.protocol.wire.IngestContainer;
+import io.leasefs.protocol.wire.IngestState;
+import io.leasefs.protocol.wire.ReceiverStatus;
+import io.leasefs.protocol.wire.StoredKeyFrame;
+import io.leasefs.recorder.FeedRecorder;
+import io.leasefs.recorder.RecorderListener;
+import io.leasefs.recorder.RecorderStatus;
+import io.leasefs.recorder.runtime.Notice;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Receives one camera into one spool. It starts as a standby, and may become the feed's writer once. Its work runs on the spool's
+ * loop. Its {@link FeedWorker} sets the volatile fields and reads the snapshot, so a spool that hangs cannot block that.
+ */
+final class Receiver implements RecorderListener {
+    private static final Logger LOG = LoggerFactory.getLogger(Receiver.class);
+    private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long SLOW_FLUSH_MILLIS = 5000;
+    private static final int MAX_ERROR_LENGTH = 500;
+
+    /** A standby whose spool was full uploads all of its input. After this time a new one tries to discard it again. */
+    private static final long MIN_DRAINING_STANDBY_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+    /**
+     * @param status its container is the one that the camera needs
+     * @param isOutdated whether this standby holds input that the writer may never store, and must upload it
+     */
+    record Snapshot(ReceiverStatus status, boolean hasEnded, boolean isOutdated, long nanoTime) {}
+
+    /** The spool's end offset and the longest wait, from a time on. */
+    private record Window(long startNanoTime, long startOffset, long maxWaitMillis) {}
+
+    final FeedDefinition definition;
+    final IngestContainer container;
+    volatile boolean isClaimAllowed;
+    volatile boolean hasOtherReceiver;
+    volatile @Nullable StoredKeyFrame writerKeyFrame;
+
+    private final IngestContext context;
+    private final FeedSpool spool;
+    private final EventLoop loop;
+    private final long startNanoTime;
+    private final ReceiverStatus.Builder status = ReceiverStatus.newBuilder();
+    private volatile boolean isRetired;
+    private volatile Snapshot snapshot;
+    private @Nullable StoredKeyFrame matchedKeyFrame;
+    private Window previousWindow;
+    private Window window;
+    private long lastEndOffset;
+    private long lastProgressNanoTime;
+    private boolean hasFlushed;
+    private boolean isRefused;
+    private boolean hasEnded;
+    private boolean isOutdated;
+
+    Receiver(IngestContext context, FeedSpool spool, FeedDefinition definition, IngestContainer container) {
+        this.context = context;
+        this.spool = spool;
+        this.definition = definition;
+        this.container = container;
+        loop = spool.getLoop();
+        startNanoTime = loop.getNanoTime();
+        lastProgressNanoTime = startNanoTime;
+        window = new Window(startNanoTime, 0, 0);
+        previousWindow = window;
+        snapshot = new Snapshot(
+                status.setDirectory(definition.getDirectory())
+                        .setContainer(container)
+                        .build(),
+                false,
+                false,
+                startNanoTime);
+    }
+
+    void start() {
+        loop.execute(this::startRecorder);
+    }
+
+    /** Ends the input. The spool is then uploaded and deleted. */
+    void retire() {
+        isRetired = true;
+    }
+
+    boolean isSpoolClosed() {
+        return spool.isClosed();
+    }
+
+    Snapshot getSnapshot() {
+        return snapshot;
+    }
+
+    @Override
+    public void onFlush(long fileLength) {
+        hasFlushed = true;
+        isRefused = false;
+    }
+
+    @Override
+    public void onNotice(Notice notice) {
+        switch (notice.kind()) {
+            case FILE_STARTED, FILE_RECOVERED, OUTAGE_ENDED ->
+                LOG.info("{}: {}", definition.getDirectory(), notice.message());
+            case STANDBY_INACTIVE -> {}
+            case UPLOAD_REFUSED -> {
+                isRefused = true;
+                recordError(notice.message());
+            }
+            case OUTAGE_STARTED -> {
+                if (!isRefused) {
+                    recordError(notice.message());
+                }
+            }
+            default -> recordError(notice.message());
+        }
+    }
+
+    private void startRecorder() {
+        CameraInput input;
+        FeedRecorder recorder;
+        try {
+            input = new CameraInput(
+                    loop, context.host(), FeedDefinitions.parseSource(definition), container, this::recordError);
+            recorder = spool.startRecorder(definition, container, input, this, error -> {
+                input.abortInput();
+                endReceiver(IngestState.RECORDER_FAILED, error);
+            });
+        } catch (IOException | RuntimeException error) {
+            endReceiver(IngestState.RECORDER_STALLED, error);
+            spool.discardSpool();
+            return;
+        }
+        pollReceiver(input, recorder);
+    }
+
+    private void endReceiver(IngestState state, @Nullable Throwable error) {
+        hasEnded = true;
+        if (error != null && !isRetired) {
+            recordError(ErrorMessages.describeError(error));
+        }
+        status.setState(state).clearBytesPerSecond().clearStoredKeyFrame().clearHasOverlap();
+        publishSnapshot();
+    }
+
+    private void pollReceiver(CameraInput input, FeedRecorder recorder) {
+        if (hasEnded) {
+            return;
+        }
+        loop.schedule(POLL_INTERVAL_NANOS, () -> pollReceiver(input, recorder));
+        if (isRetired) {
+            input.requestStop();
+        }
+        input.pollCamera();
+        boolean isWriter = isClaimAllowed;
+        if (isWriter) {
+            recorder.allowClaim();
+        }
+        RecorderStatus recorderStatus = recorder.takeStatus();
+        IngestState state = judgeState(input, recorderStatus, isWriter);
+        status.clearStoredKeyFrame();
+        try {
+            if (!isWriter) {
+                followWriter(recorder, recorderStatus);
+            } else if (hasOtherReceiver) {
+                recorder.findStoredKeyFrame().ifPresent(status::setStoredKeyFrame);
+            }
+        } catch (IOException error) {
+            recordError("cannot read the spool: " + ErrorMessages.describeError(error));
+        }
+        measureRates(recorderStatus);
+        status.setState(state)
+                .setContainer(input.getRequiredContainer())
+                .setBacklogBytes(recorderStatus.backlogBytes())
+                .setHasOverlap(state == IngestState.STANDBY && matchedKeyFrame != null);
+        publishSnapshot();
+    }
+
+    /** Discards the input that the writer has stored. */
+    private void followWriter(FeedRecorder recorder, RecorderStatus recorderStatus) throws IOException {
+        StoredKeyFrame keyFrame = writerKeyFrame;
+        isOutdated |= recorderStatus.isDraining()
+                && !recorderStatus.isSpoolFull()
+                && recorderStatus.waitMillis() < SLOW_FLUSH_MILLIS
+                && loop.getNanoTime() - startNanoTime > MIN_DRAINING_STANDBY_NANOS;
+        if (keyFrame == null || keyFrame.equals(matchedKeyFrame) || isOutdated) {
+            return;
+        }
+        if (matchedKeyFrame != null && matchedKeyFrame.getStreamId() != keyFrame.getStreamId()) {
+            // The writer has reconnected or restarted, so it may lack frames between the two key frames.
+            isOutdated = true;
+        } else if (recorder.discardStoredInput(keyFrame.getDigest())) {
+            matchedKeyFrame = keyFrame;
+        }
+    }
+
+    private IngestState judgeState(CameraInput input, RecorderStatus recorderStatus, boolean isWriter) {
+        if (recorderStatus.endOffset() > lastEndOffset || !input.hasBufferedBytes()) {
+            lastEndOffset = recorderStatus.endOffset();
+            lastProgressNanoTime = loop.getNanoTime();
+        }
+        if (loop.getNanoTime() - lastProgressNanoTime > STALL_NANOS) {
+            return recorderStatus.isSpoolFull() ? IngestState.SPOOL_FULL : IngestState.RECORDER_STALLED;
+        }
+        IngestState failure = input.findFailure();
+        if (failure != null) {
+            return failure;
+        }
+        if (recorderStatus.inputProblem().isPresent()) {
+            recordError(recorderStatus.inputProblem().get());
+            return IngestState.BAD_STREAM;
+        }
+        if (!recorderStatus.isRecordable()) {
+            return IngestState.STARTING;
+        }
+        if (!isWriter) {
+            return IngestState.STANDBY;
+        }
+        if (isRefused) {
+            return IngestState.RECORDER_FAILED;
+        }
+        if (recorderStatus.waitMillis() > SLOW_FLUSH_MILLIS) {
+            return IngestState.CLUSTER_SLOW;
+        }
+        return hasFlushed ? IngestState.RECORDING : IngestState.STARTING;
+    }
+
+    private void measureRates(RecorderStatus recorderStatus) {
+        long nanoTime = loop.getNanoTime();
+        if (nanoTime - window.startNanoTime() >= WINDOW_NANOS) {
+            previousWindow = window;
+            window = new Window(nanoTime, recorderStatus.endOffset(), 0);
+        }
+        if (recorderStatus.maxWaitMillis() > window.maxWaitMillis()) {
+            window = new Window(window.startNanoTime(), window.startOffset(), recorderStatus.maxWaitMillis());
+        }
+        long elapsedMillis = Math.max(1000, TimeUnit.NANOSECONDS.toMillis(nanoTime - previousWindow.startNanoTime()));
+        status.setBytesPerSecond((recorderStatus.endOffset() - previousWindow.startOffset()) * 1000 / elapsedMillis)
+                .setFlushWaitMillis(Math.max(window.maxWaitMillis(), previousWindow.maxWaitMillis()));
+    }
+
+    private void recordError(String message) {
+        String text = Ascii.truncate(message, MAX_ERROR_LENGTH, "...");
+        if (!text.equals(status.getLastError())) {
+            LOG.warn("{}: {}", definition.getDirectory(), text);
+        }
+        status.setLastError(text).setLastErrorMillis(loop.getWallClockMillis());
+    }
+
+    private void publishSnapshot() {
+        snapshot = new Snapshot(status.build(), hasEnded, isOutdated, loop.getNanoTime());
+    }
+}

@@ -1,0 +1,147 @@
+package io.leasefs.ingest.ffmpeg;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.leasefs.ingest.camera.CameraConnection;
+import io.leasefs.ingest.camera.RemuxOptions;
+import io.leasefs.protocol.FeedSource;
+import io.leasefs.protocol.wire.IngestState;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One ffmpeg child, with a thread for its stdout and one for its stderr. A full buffer blocks the child. */
+final class FfmpegConnection implements CameraConnection {
+    private static final int READ_BYTES = 64 << 10;
+    private static final int BUFFER_BYTES = 4 * READ_BYTES;
+
+    private final String executable;
+    private final FeedSource source;
+    private final RemuxOptions options;
+    private final Runnable wakeUp;
+
+    /** Process.destroy would close the pipes, and so lose the last output. */
+    private final CompletableFuture<ProcessHandle> child = new CompletableFuture<>();
+
+    /** In write mode. Guarded by this object. */
+    private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
+
+    private boolean isAborted;
+    private volatile @Nullable Outcome outcome;
+
+    FfmpegConnection(String executable, FeedSource source, RemuxOptions options, Runnable wakeUp) {
+        this.executable = executable;
+        this.source = source;
+        this.options = options;
+        this.wakeUp = wakeUp;
+    }
+
+    /** Runs the child, and returns after its exit. The kernel kills the child if this thread ends earlier. */
+    void runChild() {
+        try {
+            outcome = copyOutput(FfmpegCommand.createProcessBuilder(executable, FfmpegCommand.listArguments(options))
+                    .start());
+        } catch (IOException | InterruptedException error) {
+            outcome = new Outcome(IngestState.RECORDER_FAILED, "cannot run ffmpeg: " + error.getMessage(), null);
+        }
+        wakeUp.run();
+    }
+
+    @Override
+    public synchronized int readBytes(ByteBuffer target) {
+        int byteCount = Math.min(buffer.position(), target.remaining());
+        if (byteCount > 0) {
+            target.put(buffer.array(), 0, byteCount);
+            buffer.flip().position(byteCount).compact();
+            notifyAll();
+        }
+        return byteCount;
+    }
+
+    @Override
+    public synchronized boolean hasBufferedBytes() {
+        return buffer.position() > 0;
+    }
+
+    @Override
+    public @Nullable Outcome findOutcome() {
+        return outcome;
+    }
+
+    @Override
+    public void requestStop() {
+        child.thenAccept(ProcessHandle::destroy);
+    }
+
+    @Override
+    public synchronized void abortConnection() {
+        isAborted = true;
+        notifyAll();
+        child.thenAccept(ProcessHandle::destroyForcibly);
+    }
+
+    private Outcome copyOutput(Process process) throws IOException, InterruptedException {
+        child.complete(process.toHandle());
+        var log = new FfmpegLog(source, options);
+        var areOptionsSuitable = new CompletableFuture<Boolean>();
+        Thread logReader =
+                Thread.ofPlatform().daemon().name("ffmpeg-log").start(() -> readLog(process, log, areOptionsSuitable));
+        try (OutputStream script = process.getOutputStream()) {
+            script.write(FfmpegCommand.formatScript(source, options).getBytes(ISO_8859_1));
+        } catch (IOException _) {
+            // The child has exited, and its log has the cause.
+        }
+        boolean hasOutput = false;
+        try (InputStream output = process.getInputStream()) {
+            byte[] block = new byte[READ_BYTES];
+            for (int byteCount;
+                    areOptionsSuitable.join()
+                            && (byteCount = output.read(block)) >= 0
+                            && addBytes(block, byteCount); ) {
+                hasOutput = true;
+            }
+            if (!areOptionsSuitable.join()) {
+                abortConnection();
+            }
+        }
+        int exitStatus = process.waitFor();
+        Uninterruptibles.joinUninterruptibly(logReader);
+        return log.createOutcome(exitStatus, hasOutput);
+    }
+
+    private void readLog(Process process, FfmpegLog log, CompletableFuture<Boolean> areOptionsSuitable) {
+        try (BufferedReader lines = process.errorReader(ISO_8859_1)) {
+            for (String line; (line = lines.readLine()) != null; ) {
+                log.addLine(line);
+                if (log.isOutputOpen() && !areOptionsSuitable.isDone()) {
+                    areOptionsSuitable.complete(log.getRequiredOptions().equals(options));
+                }
+            }
+        } catch (IOException _) {
+            // The outcome then has only the exit status.
+        } finally {
+            areOptionsSuitable.complete(false);
+        }
+    }
+
+    /** Waits for space, and returns false if the connection is aborted meanwhile. */
+    private synchronized boolean addBytes(byte[] block, int byteCount) throws InterruptedException {
+        while (buffer.remaining() < byteCount) {
+            if (isAborted) {
+                return false;
+            }
+            wait();
+        }
+        boolean wasBelowHalf = buffer.position() < BUFFER_BYTES / 2;
+        buffer.put(block, 0, byteCount);
+        if (wasBelowHalf && buffer.position() >= BUFFER_BYTES / 2) {
+            wakeUp.run();
+        }
+        return true;
+    }
+}

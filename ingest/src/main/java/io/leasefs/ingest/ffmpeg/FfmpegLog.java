@@ -1,0 +1,127 @@
+package io.leasefs.ingest.ffmpeg;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import com.google.common.collect.EvictingQueue;
+import io.leasefs.ingest.camera.CameraConnection.Outcome;
+import io.leasefs.ingest.camera.RemuxOptions;
+import io.leasefs.protocol.FeedSource;
+import io.leasefs.protocol.wire.IngestContainer;
+import io.leasefs.protocol.wire.IngestState;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Derives the camera's codecs and the cause of an exit from a child's stderr. It keeps no line that has a secret. */
+final class FfmpegLog {
+    private static final int MAX_LINE_LENGTH = 200;
+    private static final int MAX_ERROR_COUNT = 3;
+
+    /** For these codecs MPEG-TS repeats the parameters that a decoder needs. HLS can serve it, unlike Matroska. */
+    private static final Set<String> TRANSPORT_STREAM_CODECS =
+            Set.of("h264", "hevc", "mpeg2video", "aac", "mp2", "mp3", "ac3", "eac3");
+
+    private static final Pattern STREAM = Pattern.compile("^\\[info] +Stream #0:\\d+\\S*: (Video|Audio): (\\w+)");
+    private static final Pattern ERROR = Pattern.compile("\\[(?:error|fatal|panic)] (?:pipe:\\d: )?(.*)");
+    private static final Pattern CONSEQUENCE = Pattern.compile("^Impossible to open|^Conversion failed|^\\s*$");
+    private static final Pattern REFUSAL = Pattern.compile(
+            "(?i)\\b40[13]\\b(?! ?[,x:])|unauthori[sz]ed|forbidden|authenticat|incorrect passphrase|password");
+    private static final Pattern NETWORK_FAILURE =
+            Pattern.compile("(?i)connection|server returned|failed: \\d{3}|resolve|unreachable|no route");
+    private static final Pattern HEADER_FAILURE = Pattern.compile("Could not write header");
+
+    private final FeedSource source;
+    private final RemuxOptions options;
+    private final Set<String> videoCodecs = new HashSet<>();
+    private final Set<String> audioCodecs = new HashSet<>();
+    private final EvictingQueue<String> errors = EvictingQueue.create(MAX_ERROR_COUNT);
+    private boolean isInputOpen;
+    private boolean isOutputOpen;
+    private boolean isRefused;
+    private boolean hasNetworkFailure;
+    private boolean hasHeaderFailure;
+    private boolean lacksParameters;
+
+    FfmpegLog(FeedSource source, RemuxOptions options) {
+        this.source = source;
+        this.options = options;
+    }
+
+    /** Returns whether the child has listed all streams of the camera, and is about to write its output. */
+    boolean isOutputOpen() {
+        return isOutputOpen;
+    }
+
+    void addLine(String line) {
+        isInputOpen |= line.startsWith("[info] Input #0");
+        isOutputOpen |= line.startsWith("[info] Output #0");
+        lacksParameters |= line.contains("Could not find codec parameters") && line.contains("Video:");
+        Matcher stream = STREAM.matcher(line);
+        if (!isOutputOpen && stream.find()) {
+            (stream.group(1).equals("Video") ? videoCodecs : audioCodecs).add(stream.group(2));
+        }
+        Matcher error = ERROR.matcher(line);
+        if (error.find() && !CONSEQUENCE.matcher(error.group(1)).find()) {
+            String redactedMessage = source.redactMessage(error.group(1));
+            // The URL can contain any of the words.
+            String message = error.group(1).replaceAll("\\w+://\\S+", "");
+            isRefused |= !isInputOpen && REFUSAL.matcher(message).find();
+            hasNetworkFailure |= NETWORK_FAILURE.matcher(message).find();
+            hasHeaderFailure |= HEADER_FAILURE.matcher(message).find();
+            String text = Ascii.truncate(
+                    CharMatcher.inRange(' ', '~')
+                            .negate()
+                            .replaceFrom(redactedMessage, '?')
+                            .strip(),
+                    MAX_LINE_LENGTH,
+                    "...");
+            if (!errors.contains(text)) {
+                errors.add(text);
+            }
+        }
+    }
+
+    /** Returns the options that the listed streams need. */
+    RemuxOptions getRequiredOptions() {
+        if (videoCodecs.isEmpty() && audioCodecs.isEmpty()) {
+            return options;
+        }
+        boolean fitsTransportStream =
+                TRANSPORT_STREAM_CODECS.containsAll(videoCodecs) && TRANSPORT_STREAM_CODECS.containsAll(audioCodecs);
+        return new RemuxOptions(
+                fitsTransportStream ? IngestContainer.MPEG_TS : IngestContainer.MATROSKA,
+                source.getScheme().startsWith("http") && audioCodecs.isEmpty() && videoCodecs.contains("mjpeg"),
+                options.omitsAudio());
+    }
+
+    Outcome createOutcome(int exitStatus, boolean hasOutput) {
+        String message = errors.isEmpty() ? "ffmpeg has exited with status " + exitStatus : String.join("; ", errors);
+        RemuxOptions requiredOptions = getRequiredOptions();
+        if (!requiredOptions.equals(options)) {
+            return new Outcome(IngestState.STARTING, message, requiredOptions);
+        }
+        if (hasHeaderFailure
+                && !lacksParameters
+                && !options.omitsAudio()
+                && !audioCodecs.isEmpty()
+                && !videoCodecs.isEmpty()) {
+            return new Outcome(IngestState.STARTING, message, new RemuxOptions(options.container(), false, true));
+        }
+        if (isRefused) {
+            return new Outcome(IngestState.PASSWORD_REFUSED, message, null);
+        }
+        if (hasOutput && exitStatus == 0) {
+            return new Outcome(IngestState.CAMERA_UNREACHABLE, "the camera has ended its stream", null);
+        }
+        if (!hasOutput
+                && (isInputOpen
+                        ? lacksParameters || !hasHeaderFailure
+                        : source.getScheme().equals("udp"))) {
+            return new Outcome(IngestState.CAMERA_SILENT, "the camera sends no key frame: " + message, null);
+        }
+        boolean isBadStream = !hasNetworkFailure
+                && (hasHeaderFailure || message.contains("Invalid") || message.contains("whitelist"));
+        return new Outcome(isBadStream ? IngestState.BAD_STREAM : IngestState.CAMERA_UNREACHABLE, message, null);
+    }
+}

@@ -1,0 +1,385 @@
+package io.leasefs.metadata.ingest;
+
+import static io.leasefs.protocol.wire.ErrorCode.ALREADY_EXISTS;
+import static io.leasefs.protocol.wire.ErrorCode.INVALID_ARGUMENT;
+import static io.leasefs.protocol.wire.ErrorCode.NO_SPACE;
+import static java.util.Objects.requireNonNull;
+
+import io.leasefs.metadata.namespace.IngestTable;
+import io.leasefs.metadata.storage.LeaderContext;
+import io.leasefs.metadata.wire.AssignFeed;
+import io.leasefs.metadata.wire.Edit;
+import io.leasefs.protocol.FailureDomain;
+import io.leasefs.protocol.FeedDefinitions;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.wire.AssignmentVersion;
+import io.leasefs.protocol.wire.FeedAssignment;
+import io.leasefs.protocol.wire.IngestFeed;
+import io.leasefs.protocol.wire.IngestHeartbeat;
+import io.leasefs.protocol.wire.IngestHeartbeatResponse;
+import io.leasefs.protocol.wire.IngestState;
+import io.leasefs.protocol.wire.ReceiverStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Assigns the feeds to the ingest servers, for one term. Its work is proportional to the changes: a feed is planned only after an
+ * event that concerns it. A wrong judgment of a server costs a move, and never safety, which the claims provide.
+ */
+public final class IngestManager {
+    private static final Logger LOG = LoggerFactory.getLogger(IngestManager.class);
+
+    /** Ten heartbeats. With one flush interval and the start of a child, the loss stays below 5 s. */
+    private static final long SERVER_TIMEOUT_NANOS = Duration.ofMillis(2500).toNanos();
+
+    /** The time in which every server finds a leader that is new, or that has been paused or cut off. */
+    private static final long LEADER_SEARCH_TIMEOUT_NANOS =
+            Duration.ofSeconds(10).toNanos();
+
+    /** A longer interval between two ticks of the lease clock can have made the servers search for another leader. */
+    private static final long MAX_TICK_INTERVAL_NANOS = Duration.ofMillis(700).toNanos();
+
+    private static final long RETRY_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** A server gets feeds from the rebalancer once it has been live for this long. */
+    private static final long MIN_UPTIME_NANOS = Duration.ofSeconds(10).toNanos();
+
+    private static final long SERVER_RETENTION_NANOS = Duration.ofMinutes(10).toNanos();
+    private static final int MAX_PLANS_PER_TICK = 1000;
+    private static final int MAX_MOVE_COUNT = 16;
+    private static final int MAX_SERVER_COUNT = 10_000;
+
+    /** A move must leave its source with this multiple of its target's load, so that changing rates move nothing back. */
+    private static final double MIN_LOAD_RATIO = 1.1;
+
+    private final EventLoop loop;
+    private final LeaderContext leader;
+    private final IngestTable table;
+    private final Map<String, IngestMember> membersByName = new TreeMap<>();
+    private final ReceiverPlanner planner = new ReceiverPlanner(membersByName);
+    private final IngestDiagnosis diagnosis;
+    private final LinkedHashSet<String> changedDirectories = new LinkedHashSet<>();
+    private final Set<String> proposedDirectories = new HashSet<>();
+
+    /** The feeds that lack a live receiver. They are planned again while a server accepts feeds. */
+    private final Set<String> waitingDirectories = new LinkedHashSet<>();
+
+    private final Set<String> handoverDirectories = new LinkedHashSet<>();
+
+    /** The feeds whose receivers share a failure domain. They are planned again after a server has joined. */
+    private final Set<String> colocatedDirectories = new LinkedHashSet<>();
+
+    private boolean hasServerJoined;
+    private long termNonce;
+    private long changeCount;
+    private long lastTickNanoTime;
+    private long nextRetryNanos;
+
+    public IngestManager(EventLoop loop, LeaderContext leader, IngestTable table) {
+        this.loop = loop;
+        this.leader = leader;
+        this.table = table;
+        diagnosis = new IngestDiagnosis(loop, table, membersByName);
+    }
+
+    public void start() {
+        lastTickNanoTime = loop.getNanoTime();
+        table.getFeeds().forEach(feed -> applyChange(feed.getDefinition().getDirectory(), null, feed));
+        table.setListener(this::applyChange);
+    }
+
+    public void stop() {
+        table.setListener(IngestTable.Listener.NONE);
+    }
+
+    public IngestDiagnosis getDiagnosis() {
+        return diagnosis;
+    }
+
+    /** Records a heartbeat when it arrives, which must not wait for the read barrier of its response. */
+    public void recordHeartbeat(IngestHeartbeat heartbeat) throws LeaseFsException {
+        IngestMember member = admitServer(heartbeat);
+        long nowNanos = leader.getLeaseClockNanos();
+        if (!member.isLive || member.storageId == 0) {
+            LOG.info("Ingest server {} is live", member.name);
+            member.liveSinceNanos = nowNanos;
+            hasServerJoined = true;
+            nextRetryNanos = nowNanos;
+        }
+        if (!member.isLive || member.isStopping != heartbeat.getIsStopping()) {
+            changedDirectories.addAll(member.getStatuses().keySet());
+        }
+        member.storageId = heartbeat.getStorageId();
+        member.failureDomain = FailureDomain.parse(heartbeat.getFailureDomain());
+        member.maxFeedCount = heartbeat.getMaxFeedCount();
+        member.isStopping = heartbeat.getIsStopping();
+        member.drainBytes = heartbeat.getDrainBytes();
+        member.isLive = true;
+        member.deadlineNanos = nowNanos + SERVER_TIMEOUT_NANOS;
+        if (heartbeat.getVersion().getTermNonce() == 0) {
+            // The process is new, so the statuses are those of its predecessor.
+            resetStatuses(member);
+        }
+        for (ReceiverStatus status : heartbeat.getStatusesList()) {
+            if (member.getStatuses().containsKey(status.getDirectory())) {
+                recordStatus(member, status);
+            }
+        }
+    }
+
+    public IngestHeartbeatResponse answerHeartbeat(IngestHeartbeat heartbeat) {
+        if (termNonce == 0) {
+            // A term's number can repeat after a restore.
+            termNonce = loop.getRandom().nextLong() | 1;
+        }
+        IngestMember member = getMember(heartbeat.getServerName());
+        IngestHeartbeatResponse.Builder response = IngestHeartbeatResponse.newBuilder()
+                .setVersion(
+                        AssignmentVersion.newBuilder().setTermNonce(termNonce).setChangeCount(member.changeCount))
+                .putAllStoredKeyFrames(member.pendingKeyFramesByDirectory);
+        member.pendingKeyFramesByDirectory.clear();
+        if (!response.getVersion().equals(heartbeat.getVersion())) {
+            member.getStatuses().keySet().forEach(directory -> response.addFeeds(getFeed(directory)));
+        }
+        return response.build();
+    }
+
+    /** Runs after each tick of the lease clock. */
+    public void runPeriodicWork() {
+        long nowNanos = leader.getLeaseClockNanos();
+        boolean wasInterrupted = loop.getNanoTime() - lastTickNanoTime > MAX_TICK_INTERVAL_NANOS;
+        lastTickNanoTime = loop.getNanoTime();
+        membersByName.values().forEach(member -> checkDeadline(member, nowNanos, wasInterrupted));
+        if (nowNanos >= nextRetryNanos) {
+            nextRetryNanos = nowNanos + RETRY_INTERVAL_NANOS;
+            membersByName.values().removeIf(member -> isObsolete(member, nowNanos));
+            changedDirectories.addAll(handoverDirectories);
+            if (hasServerJoined) {
+                hasServerJoined = false;
+                changedDirectories.addAll(colocatedDirectories);
+            }
+            if (changedDirectories.size() < MAX_PLANS_PER_TICK
+                    && membersByName.values().stream().anyMatch(IngestMember::acceptsFeed)) {
+                retryWaitingFeeds();
+                rebalanceFeeds(nowNanos);
+            }
+        }
+        for (int count = 0; count < MAX_PLANS_PER_TICK && !changedDirectories.isEmpty(); count++) {
+            planFeed(changedDirectories.removeFirst(), nowNanos);
+        }
+    }
+
+    private IngestMember admitServer(IngestHeartbeat heartbeat) throws LeaseFsException {
+        String name = heartbeat.getServerName();
+        if (name.isEmpty()
+                || name.length() > 128
+                || heartbeat.getFailureDomain().length() > 128
+                || heartbeat.getStorageId() == 0
+                || heartbeat.getMaxFeedCount() < 1
+                || heartbeat.getMaxFeedCount() > FeedDefinitions.MAX_FEEDS_PER_SERVER) {
+            throw LeaseFsException.create(
+                    INVALID_ARGUMENT, "server_name, failure_domain, storage_id or max_feed_count is out of range");
+        }
+        if (!membersByName.containsKey(name) && membersByName.size() >= MAX_SERVER_COUNT) {
+            throw LeaseFsException.create(NO_SPACE, "the cluster has %d ingest servers", MAX_SERVER_COUNT);
+        }
+        IngestMember member = getMember(name);
+        if (member.isLive && member.storageId != 0 && member.storageId != heartbeat.getStorageId()) {
+            throw LeaseFsException.create(
+                    ALREADY_EXISTS, "a live ingest server with another spool directory has the name %s", name);
+        }
+        return member;
+    }
+
+    private void recordStatus(IngestMember member, ReceiverStatus status) {
+        String directory = status.getDirectory();
+        ReceiverStatus previous = member.getStatus(directory);
+        member.putStatus(directory, status);
+        if (status.getStateValue() != previous.getStateValue()
+                || status.getContainerValue() != previous.getContainerValue()
+                || status.getHasOverlap() != previous.getHasOverlap()) {
+            changedDirectories.add(directory);
+        }
+        if (status.hasStoredKeyFrame()) {
+            List<IngestMember> receivers = planner.listReceivers(getFeed(directory));
+            if (receivers.getFirst().equals(member)) {
+                for (IngestMember standby : receivers.subList(1, receivers.size())) {
+                    standby.pendingKeyFramesByDirectory.put(directory, status.getStoredKeyFrame());
+                }
+            }
+        }
+    }
+
+    private void checkDeadline(IngestMember member, long nowNanos, boolean wasInterrupted) {
+        if (member.isLive && wasInterrupted) {
+            member.deadlineNanos = nowNanos + LEADER_SEARCH_TIMEOUT_NANOS;
+        } else if (member.isLive && nowNanos >= member.deadlineNanos) {
+            LOG.info(
+                    "Ingest server {} is silent, with {} feeds",
+                    member.name,
+                    member.getStatuses().size());
+            member.isLive = false;
+            resetStatuses(member);
+            // They precede any other work, such as a large import.
+            member.getStatuses().keySet().forEach(changedDirectories::addFirst);
+        }
+    }
+
+    private static void resetStatuses(IngestMember member) {
+        List.copyOf(member.getStatuses().keySet())
+                .forEach(directory -> member.putStatus(directory, ReceiverStatus.getDefaultInstance()));
+    }
+
+    private static boolean isObsolete(IngestMember member, long nowNanos) {
+        return !member.isLive
+                && member.getStatuses().isEmpty()
+                && (member.isStopping || nowNanos - member.deadlineNanos > SERVER_RETENTION_NANOS);
+    }
+
+    private void retryWaitingFeeds() {
+        // A feed that still waits moves to the end, so that those for which no server suits block no other.
+        List<String> directories =
+                waitingDirectories.stream().limit(10L * MAX_PLANS_PER_TICK).toList();
+        changedDirectories.addAll(directories);
+    }
+
+    private void planFeed(String directory, long nowNanos) {
+        waitingDirectories.remove(directory);
+        handoverDirectories.remove(directory);
+        colocatedDirectories.remove(directory);
+        IngestFeed feed = table.findFeed(directory);
+        if (feed == null) {
+            planner.forgetFeed(directory);
+            return;
+        }
+        if (proposedDirectories.contains(directory)) {
+            return;
+        }
+        FeedAssignment assignment = planner.planAssignment(feed, nowNanos);
+        if (!assignment.equals(feed.getAssignment())) {
+            proposeAssignment(feed, assignment);
+        } else if (planner.isHandingOver(directory)) {
+            handoverDirectories.add(directory);
+        } else if (!feed.getDefinition().getIsPaused()
+                && planner.listReceivers(feed).stream()
+                                .filter(member -> member.isLive
+                                        && member.getStatus(directory).getState() != IngestState.RECORDER_STALLED)
+                                .count()
+                        < feed.getDefinition().getReceiverCount()) {
+            waitingDirectories.add(directory);
+        } else if (assignment.getReceiversCount() == 2
+                && ReceiverPlanner.countSharedLevels(
+                                getMember(assignment.getReceivers(0)), List.of(getMember(assignment.getReceivers(1))))
+                        > 0) {
+            colocatedDirectories.add(directory);
+        }
+    }
+
+    private void proposeAssignment(IngestFeed feed, FeedAssignment assignment) {
+        String directory = feed.getDefinition().getDirectory();
+        List<IngestMember> addedMembers = assignment.getReceiversList().stream()
+                .filter(name -> !feed.getAssignment().getReceiversList().contains(name))
+                .map(this::getMember)
+                .toList();
+        addedMembers.forEach(member -> member.proposedFeedCount++);
+        proposedDirectories.add(directory);
+        leader.proposeEdit(
+                Edit.newBuilder()
+                        .setAssignFeed(
+                                AssignFeed.newBuilder().setDirectory(directory).setAssignment(assignment))
+                        .build(),
+                _ -> {
+                    addedMembers.forEach(member -> member.proposedFeedCount--);
+                    proposedDirectories.remove(directory);
+                    changedDirectories.add(directory);
+                });
+    }
+
+    /** Starts moves away from the most loaded server, in batches. It moves only feeds that are healthy. */
+    private void rebalanceFeeds(long nowNanos) {
+        IngestMember source = membersByName.values().stream()
+                .filter(member -> member.isLive && member.storageId != 0 && !member.isStopping)
+                .max(Comparator.comparingDouble(member -> member.computeLoad(0)))
+                .orElse(null);
+        if (source == null || planner.getMoveCount() > 0 || !proposedDirectories.isEmpty()) {
+            return;
+        }
+        double movedWeight = 0;
+        for (ReceiverStatus status : source.getStatuses().values()) {
+            String directory = status.getDirectory();
+            if (planner.getMoveCount() == MAX_MOVE_COUNT) {
+                return;
+            }
+            if ((status.getState() != IngestState.RECORDING && status.getState() != IngestState.STANDBY)
+                    || !planner.canMove(directory, source)) {
+                continue;
+            }
+            List<IngestMember> receivers = planner.listReceivers(getFeed(directory));
+            var peers = new ArrayList<>(receivers);
+            peers.remove(source);
+            IngestMember target = planner.selectServer(receivers, peers);
+            if (target == null) {
+                continue;
+            }
+            double weight = movedWeight + IngestMember.computeWeight(status);
+            if (nowNanos - target.liveSinceNanos < MIN_UPTIME_NANOS
+                    || source.computeLoad(-weight) < target.computeLoad(weight - 0.5)
+                    || source.computeLoad(-movedWeight) < MIN_LOAD_RATIO * target.computeLoad(movedWeight)) {
+                if (peers.isEmpty()) {
+                    return;
+                }
+            } else if (ReceiverPlanner.countSharedLevels(target, peers)
+                    <= ReceiverPlanner.countSharedLevels(source, peers)) {
+                movedWeight = weight;
+                planner.startMove(directory, source);
+                changedDirectories.add(directory);
+            }
+        }
+    }
+
+    private void applyChange(String directory, @Nullable IngestFeed before, @Nullable IngestFeed after) {
+        List<String> names = after == null ? List.of() : after.getAssignment().getReceiversList();
+        for (IngestMember member : before == null ? List.<IngestMember>of() : planner.listReceivers(before)) {
+            member.changeCount = ++changeCount;
+            if (!names.contains(member.name)) {
+                member.removeFeed(directory);
+            }
+        }
+        for (String name : names) {
+            IngestMember member = getMember(name);
+            member.changeCount = ++changeCount;
+            // The status of another source says nothing about this one.
+            boolean isCurrent = before != null
+                    && after != null
+                    && before.getDefinition()
+                            .getSource()
+                            .equals(after.getDefinition().getSource());
+            member.putStatus(directory, isCurrent ? member.getStatus(directory) : ReceiverStatus.getDefaultInstance());
+        }
+        changedDirectories.add(directory);
+    }
+
+    private IngestMember getMember(String name) {
+        return membersByName.computeIfAbsent(name, _ -> {
+            var member = new IngestMember(name);
+            member.changeCount = ++changeCount;
+            member.deadlineNanos = leader.getLeaseClockNanos() + LEADER_SEARCH_TIMEOUT_NANOS;
+            return member;
+        });
+    }
+
+    private IngestFeed getFeed(String directory) {
+        return requireNonNull(table.findFeed(directory));
+    }
+}

@@ -1,0 +1,133 @@
+package io.leasefs.simulator.ingest;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.protobuf.ByteString;
+import io.leasefs.ingest.camera.CameraConnection;
+import io.leasefs.protocol.wire.IngestState;
+import io.leasefs.testkit.Scheduler;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** A camera whose numbered H.264 frames each fill one transport packet. As with ffmpeg, each connection has its own timestamps. */
+final class SimulatedCamera {
+    static final long FRAME_NANOS = Duration.ofMillis(200).toNanos();
+
+    private static final int PACKET_BYTES = 188;
+    private static final int VIDEO_PID = 0x100;
+    private static final int PROGRAM_MAP_PID = 0x1000;
+    private static final byte[] PROGRAM_ASSOCIATION = HexFormat.of().parseHex("0000b00d0001c100000001f0002ab104b2");
+    private static final byte[] PROGRAM_MAP = HexFormat.of().parseHex("0002b0120001c10000e100f0001be100f00015bd4d56");
+    private static final String ACCESS_UNIT_DELIMITER = "0000000109f0";
+    private static final String KEY_FRAME_START = "000000016742c01e" + "0000000168ce3c80" + "0000016588";
+    private static final String OTHER_FRAME_START = "000001419a";
+    private static final Pattern FRAME_LABEL = Pattern.compile("<frame (\\d+)>");
+
+    final int groupFrameCount;
+
+    private final Scheduler scheduler;
+
+    SimulatedCamera(Scheduler scheduler) {
+        this.scheduler = scheduler;
+        groupFrameCount = scheduler.drawElement(List.of(5, 10, 20));
+    }
+
+    static List<Integer> listFrameNumbers(byte[] recording) {
+        return FRAME_LABEL
+                .matcher(new String(recording, ISO_8859_1))
+                .results()
+                .map(match -> Integer.parseInt(match.group(1)))
+                .toList();
+    }
+
+    static int getFrameNumber(long nanoTime) {
+        return Math.toIntExact(nanoTime / FRAME_NANOS);
+    }
+
+    /** Delivers the frames from the first key frame after its setup on, each with the connection's own delay. */
+    final class Connection implements CameraConnection {
+        private final long delayNanos =
+                scheduler.getRandom().nextLong(Duration.ofMillis(500).toNanos());
+        private final int firstFrameNumber;
+        private final int[] counters = new int[PROGRAM_MAP_PID + 1];
+        private int nextFrameNumber;
+        private int endFrameNumber = Integer.MAX_VALUE;
+
+        Connection() {
+            long setupNanos =
+                    scheduler.getRandom().nextLong(Duration.ofMillis(500).toNanos());
+            firstFrameNumber =
+                    (getFrameNumber(scheduler.getNanoTime() + setupNanos) / groupFrameCount + 1) * groupFrameCount;
+            nextFrameNumber = firstFrameNumber;
+        }
+
+        @Override
+        public int readBytes(ByteBuffer target) {
+            int startPosition = target.position();
+            for (; hasBufferedBytes() && target.remaining() >= 3 * PACKET_BYTES; nextFrameNumber++) {
+                boolean isKeyFrame = nextFrameNumber % groupFrameCount == 0;
+                if (isKeyFrame) {
+                    putPacket(target, 0, PROGRAM_ASSOCIATION);
+                    putPacket(target, PROGRAM_MAP_PID, PROGRAM_MAP);
+                }
+                putPacket(target, VIDEO_PID, createPesPacket(isKeyFrame));
+            }
+            return target.position() - startPosition;
+        }
+
+        @Override
+        public boolean hasBufferedBytes() {
+            return nextFrameNumber < endFrameNumber
+                    && (endFrameNumber != Integer.MAX_VALUE
+                            || nextFrameNumber <= getFrameNumber(scheduler.getNanoTime() - delayNanos));
+        }
+
+        @Override
+        public @Nullable Outcome findOutcome() {
+            return endFrameNumber == Integer.MAX_VALUE
+                    ? null
+                    : new Outcome(IngestState.CAMERA_UNREACHABLE, "the camera has ended its stream", null);
+        }
+
+        @Override
+        public void requestStop() {
+            endFrameNumber = Math.min(endFrameNumber, getFrameNumber(scheduler.getNanoTime()) + 1);
+        }
+
+        @Override
+        public void abortConnection() {
+            endFrameNumber = Math.min(endFrameNumber, nextFrameNumber);
+        }
+
+        private byte[] createPesPacket(boolean isKeyFrame) {
+            ByteString frame = ByteString.fromHex(
+                            ACCESS_UNIT_DELIMITER + (isKeyFrame ? KEY_FRAME_START : OTHER_FRAME_START))
+                    .concat(ByteString.copyFromUtf8("<frame %d>".formatted(nextFrameNumber)));
+            int timestamp = (nextFrameNumber - firstFrameNumber) * 18_000;
+            return ByteBuffer.allocate(14 + frame.size())
+                    .putInt(0x1E0)
+                    .putShort((short) (8 + frame.size()))
+                    .put(HexFormat.of().parseHex("80800521"))
+                    .putShort((short) (timestamp >> 14 | 1))
+                    .putShort((short) (timestamp << 1 | 1))
+                    .put(frame.toByteArray())
+                    .array();
+        }
+
+        /** The adaptation field has the stuffing. */
+        private void putPacket(ByteBuffer target, int pid, byte[] payload) {
+            byte[] stuffing = new byte[PACKET_BYTES - 6 - payload.length];
+            Arrays.fill(stuffing, (byte) 0xFF);
+            target.putInt(0x4740_0030 | pid << 8 | (counters[pid]++ & 0xF))
+                    .put((byte) (1 + stuffing.length))
+                    .put((byte) 0)
+                    .put(stuffing)
+                    .put(payload);
+        }
+    }
+}

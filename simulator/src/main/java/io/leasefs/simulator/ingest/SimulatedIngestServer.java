@@ -1,0 +1,131 @@
+package io.leasefs.simulator.ingest;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leasefs.client.simulation.SimulatedClient;
+import io.leasefs.client.simulation.SimulatedCluster;
+import io.leasefs.ingest.IngestHost;
+import io.leasefs.ingest.IngestServer;
+import io.leasefs.ingest.IngestSettings;
+import io.leasefs.ingest.camera.CameraConnection;
+import io.leasefs.ingest.camera.RemuxOptions;
+import io.leasefs.protocol.FeedSource;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.recorder.spool.MemoryStorage;
+import io.leasefs.recorder.spool.SpoolStorage;
+import io.leasefs.testkit.SimulatedProcess;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+
+/** A production {@link IngestServer} on a simulated machine, whose spools outlive its processes. */
+final class SimulatedIngestServer implements IngestHost {
+    private static final Duration CLIENT_TIMEOUT = Duration.ofMinutes(10);
+
+    final String name;
+    final SimulatedClient node;
+
+    private final SimulatedCluster cluster;
+    private final String failureDomain;
+    private final Map<String, SimulatedCamera> camerasByUrl;
+    private final Map<String, CameraConnection> connectionsByUrl = new HashMap<>();
+    private final Map<String, MemoryStorage> spoolsByName = new TreeMap<>();
+    private final List<HangingLoop> loops = new ArrayList<>();
+    private long storageId;
+    private IngestServer server;
+
+    SimulatedIngestServer(
+            SimulatedCluster cluster, String name, String failureDomain, Map<String, SimulatedCamera> camerasByUrl) {
+        this.cluster = cluster;
+        this.name = name;
+        this.failureDomain = failureDomain;
+        this.camerasByUrl = camerasByUrl;
+        storageId = cluster.getScheduler().getRandom().nextLong(1, 1L << 62);
+        node = cluster.createClient(
+                config -> config.withOperationTimeout(CLIENT_TIMEOUT).withFlushTimeout(CLIENT_TIMEOUT));
+        server = startServer();
+    }
+
+    void restartProcess() {
+        node.restartProcess();
+        loops.clear();
+        server = startServer();
+    }
+
+    /** Returns whether the cluster had all spooled input at the exit. */
+    boolean stopProcess() {
+        var result = server.stopServer();
+        cluster.waitUntil(result::isDone);
+        node.crashProcess();
+        return result.resultNow();
+    }
+
+    /** Needs the process to be down. */
+    void wipeDisk() {
+        spoolsByName.values().forEach(MemoryStorage::close);
+        spoolsByName.clear();
+        storageId++;
+    }
+
+    int getSpoolCount() {
+        return spoolsByName.size();
+    }
+
+    /** Acts as a disk operation that never returns, in the oldest spool. */
+    void hangOldestLoop() {
+        loops.getFirst().hangLoop();
+    }
+
+    void breakConnection(String url) {
+        requireNonNull(connectionsByUrl.get(url)).abortConnection();
+    }
+
+    @Override
+    public CameraConnection connectCamera(FeedSource source, RemuxOptions options, Runnable wakeUp) {
+        CameraConnection connection = requireNonNull(camerasByUrl.get(source.revealUrl())).new Connection();
+        connectionsByUrl.put(source.revealUrl(), connection);
+        return connection;
+    }
+
+    @Override
+    public EventLoop createLoop() {
+        loops.add(new HangingLoop(getProcess().createLoop()));
+        return loops.getLast();
+    }
+
+    @Override
+    public void closeLoop(EventLoop loop) {
+        ((HangingLoop) loop).hangLoop();
+        loops.remove(loop);
+    }
+
+    @Override
+    public Executor getDiskExecutor() {
+        return getProcess().createWorkerPool(Duration.ofMillis(20).toNanos());
+    }
+
+    @Override
+    public SpoolStorage openSpool(String spoolName) {
+        return spoolsByName.computeIfAbsent(spoolName, _ -> new MemoryStorage());
+    }
+
+    @Override
+    public void deleteSpool(String spoolName) {
+        spoolsByName.remove(spoolName);
+    }
+
+    private IngestServer startServer() {
+        var settings = new IngestSettings(SimulatedCluster.CLUSTER_ID, name, failureDomain, storageId, 100, 1 << 20);
+        var newServer = new IngestServer(getProcess().createLoop(), this, node.getAsyncClient(), settings);
+        newServer.startServer(List.copyOf(spoolsByName.keySet()));
+        return newServer;
+    }
+
+    private SimulatedProcess getProcess() {
+        return requireNonNull(node.getHost().getProcess());
+    }
+}
