@@ -7,6 +7,7 @@ import io.leasefs.cli.common.ProductVersion;
 import io.leasefs.cli.credentials.CredentialsCommand;
 import io.leasefs.cli.feed.FeedCommand;
 import io.leasefs.cli.file.CatCommand;
+import io.leasefs.cli.file.ClipCommand;
 import io.leasefs.cli.file.DiskFreeCommand;
 import io.leasefs.cli.file.DiskUsageCommand;
 import io.leasefs.cli.file.FsckCommand;
@@ -24,6 +25,7 @@ import io.leasefs.cli.file.RetentionCommand;
 import io.leasefs.cli.file.S3CredentialsCommand;
 import io.leasefs.cli.file.StatCommand;
 import io.leasefs.cli.file.TailCommand;
+import io.leasefs.cli.file.TimelineCommand;
 import io.leasefs.cli.file.TrashCommand;
 import io.leasefs.cli.mount.MountCommand;
 import io.leasefs.cli.node.ChunkServerCommand;
@@ -61,6 +63,8 @@ public final class Main {
             GetCommand.class,
             CatCommand.class,
             TailCommand.class,
+            TimelineCommand.class,
+            ClipCommand.class,
             MountCommand.class,
             LinkCommand.class,
             ListCommand.class,

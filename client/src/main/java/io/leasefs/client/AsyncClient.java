@@ -533,6 +533,10 @@ public final class AsyncClient {
         return metadataLoop.getEventLoop().getNanoTime();
     }
 
+    ClientLoop getMetadataLoop() {
+        return metadataLoop;
+    }
+
     MetadataClient getMetadata() {
         return metadata;
     }

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -92,6 +94,11 @@ public final class LeaseFsOutputStream extends OutputStream {
      */
     public void abort() {
         writer.abort();
+    }
+
+    /** Returns the client's wall clock, for capture times. */
+    public InstantSource getClock() {
+        return () -> Instant.ofEpochMilli(writer.getWallClockMillis());
     }
 
     public long getFileId() {

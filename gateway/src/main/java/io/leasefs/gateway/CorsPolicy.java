@@ -2,6 +2,7 @@ package io.leasefs.gateway;
 
 import com.google.common.base.Preconditions;
 import com.google.common.collect.ImmutableSet;
+import io.leasefs.gateway.playback.PlaybackHandler;
 import io.leasefs.http.HttpExchange;
 import io.leasefs.http.HttpStatusException;
 import java.io.IOException;
@@ -38,7 +39,9 @@ public record CorsPolicy(ImmutableSet<String> allowedOrigins) {
         exchange.setHeader("Vary", "Accept, Origin, Sec-Fetch-Dest");
         if (isAllowed) {
             exchange.setHeader("Access-Control-Allow-Origin", allowedOrigins.contains(origin) ? origin : ANY_ORIGIN);
-            exchange.setHeader("Access-Control-Expose-Headers", "Accept-Ranges, Content-Range, ETag");
+            exchange.setHeader(
+                    "Access-Control-Expose-Headers",
+                    "Accept-Ranges, Content-Range, ETag, " + PlaybackHandler.CLIP_HEADERS);
         }
         if (!isPreflight) {
             return false;

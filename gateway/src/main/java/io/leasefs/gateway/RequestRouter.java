@@ -2,10 +2,13 @@ package io.leasefs.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import io.leasefs.client.InodeClient;
 import io.leasefs.client.LeaseFsClient;
+import io.leasefs.client.playback.TimeRange;
 import io.leasefs.gateway.admission.RequestAdmission;
 import io.leasefs.gateway.download.DownloadHandler;
+import io.leasefs.gateway.playback.PlaybackHandler;
 import io.leasefs.gateway.s3.S3Handler;
 import io.leasefs.gateway.upload.EditConditions;
 import io.leasefs.gateway.upload.TusHandler;
@@ -44,6 +47,8 @@ final class RequestRouter implements HttpServer.RequestHandler {
     private final UploadHandler uploads;
     private final TusHandler resumableUploads;
     private final S3Handler s3;
+    private final ByteString gatewaySecret;
+    private final PlaybackHandler playback = new PlaybackHandler();
 
     RequestRouter(
             GatewayConfig config,
@@ -53,6 +58,7 @@ final class RequestRouter implements HttpServer.RequestHandler {
             PauseDetector pauses) {
         this.sharedClient = sharedClient;
         this.admission = admission;
+        this.gatewaySecret = config.credentials().deriveGatewaySecret();
         this.corsPolicy = config.corsPolicy();
         this.downloads = new DownloadHandler(timer);
         this.s3 = new S3Handler(sharedClient, admission, downloads, config.s3ServesPrefixes());
@@ -79,8 +85,10 @@ final class RequestRouter implements HttpServer.RequestHandler {
         } else if (hasPrefix(requestPath, SignedLinks.PATH_PREFIX)) {
             admission.runDownload(exchange, _ -> {
                 checkLeaderForBrowser(exchange);
-                SignedLinks.Access access = SignedLinks.redeemLink(exchange, sharedClient);
-                downloads.sendPath(exchange, access.client(), access.path());
+                SignedLinks.Access access = SignedLinks.redeemLink(exchange, sharedClient, gatewaySecret);
+                if (!playback.tryAnswerRequest(exchange, access.client(), access.path(), access.limit())) {
+                    downloads.sendPath(exchange, access.client(), access.path());
+                }
             });
         } else if (exchange.getHeader("Authorization").isEmpty()
                 && !requestPath.equals("/")
@@ -138,7 +146,7 @@ final class RequestRouter implements HttpServer.RequestHandler {
                     checkLeaderForBrowser(exchange);
                     if (exchange.hasParameter(SignedLinks.CREATION_PARAMETER)) {
                         SignedLinks.sendNewLink(exchange, client, path);
-                    } else {
+                    } else if (!playback.tryAnswerRequest(exchange, client, path, TimeRange.ALL)) {
                         downloads.sendPath(exchange, client, path);
                     }
                 });

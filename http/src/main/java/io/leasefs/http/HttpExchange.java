@@ -9,6 +9,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import io.leasefs.protocol.security.Token;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.net.StandardSocketOptions;
@@ -66,6 +67,10 @@ public final class HttpExchange {
 
     public interface JsonWriter {
         void writeValue(JsonGenerator json) throws IOException;
+    }
+
+    public interface BodyWriter {
+        void writeBody(OutputStream output) throws IOException;
     }
 
     public interface TextWriter {
@@ -296,6 +301,26 @@ public final class HttpExchange {
         text.close();
     }
 
+    /** Streams a body of unknown length with status 200. If {@code writer} throws, the response is never completed. */
+    public void sendOutput(String contentType, BodyWriter writer) throws IOException {
+        boolean isChunked = startUnsizedBody(HttpStatus.OK_200, contentType);
+        if (!isHeadRequest()) {
+            writer.writeBody(new OutputStream() {
+                @Override
+                public void write(int value) throws IOException {
+                    write(new byte[] {(byte) value});
+                }
+
+                @Override
+                public void write(byte[] bytes, int offset, int length) throws IOException {
+                    statistics.sentBytes.add(length);
+                    Content.Sink.write(response, false, ByteBuffer.wrap(bytes, offset, length));
+                }
+            });
+        }
+        finishUnsizedBody(isChunked);
+    }
+
     /** Sends the next {@code length} bytes of {@code source}. */
     public void sendStream(int status, String contentType, long length, BodySource source) throws IOException {
         prepareResponse(status, contentType);
@@ -306,8 +331,15 @@ public final class HttpExchange {
 
     /** Sends the status at once, then {@code source} as it becomes available, and closes the connection. */
     public void sendLiveStream(int status, String contentType, long maxBytes, BodySource source) throws IOException {
-        prepareResponse(status, contentType);
         setHeader("Connection", "close");
+        boolean isChunked = startUnsizedBody(status, contentType);
+        copyBody(source, maxBytes);
+        finishUnsizedBody(isChunked);
+    }
+
+    /** Sends the headers, and returns whether the body is chunked. */
+    private boolean startUnsizedBody(int status, String contentType) throws IOException {
+        prepareResponse(status, contentType);
         // Where the close delimits the body, a failure would look like its end, so even the process's death must reset.
         boolean isChunked = request.getConnectionMetaData().getHttpVersion() == HttpVersion.HTTP_1_1;
         if (isChunked) {
@@ -316,7 +348,10 @@ public final class HttpExchange {
             getSocket(endPoint).getChannel().setOption(StandardSocketOptions.SO_LINGER, 0);
         }
         Content.Sink.write(response, false, BufferUtil.EMPTY_BUFFER);
-        copyBody(source, maxBytes);
+        return isChunked;
+    }
+
+    private void finishUnsizedBody(boolean isChunked) throws IOException {
         if (!isChunked) {
             getSocket(endPoint).getChannel().setOption(StandardSocketOptions.SO_LINGER, -1);
         }

@@ -6,12 +6,13 @@ import io.leasefs.media.parser.ContainerParser;
 import io.leasefs.media.parser.ParserListener;
 import io.leasefs.media.scan.ContainerFormat;
 import io.leasefs.media.scan.InputFormat;
+import io.leasefs.media.time.CaptureTimer;
 import java.nio.ByteBuffer;
 import java.util.regex.Pattern;
 
 /**
  * Finds the boundaries of a stream that is stored unchanged: the offsets at which it can end without a partial frame. Outside MPEG-TS,
- * fragmented MP4 and Matroska every offset is a boundary. Unlike a {@link MediaScanner}, it needs no header and inspects no frame. Not
+ * fragmented MP4 and Matroska every offset is a boundary. Unlike a {@link MediaScanner}, it needs no header. Not
  * thread-safe.
  */
 public final class BoundaryScanner {
@@ -31,6 +32,7 @@ public final class BoundaryScanner {
     private static final Pattern TEXT_SIGNATURE_START = Pattern.compile("G@?");
 
     private final InputParser parser;
+    private final CaptureTimer timer = new CaptureTimer();
     private long boundary;
     private long containerOffset;
     private ContainerFormat lastFormat = ContainerFormat.UNSTRUCTURED;
@@ -84,6 +86,11 @@ public final class BoundaryScanner {
         return Math.max(boundary, Math.min(parser.getParseOffset(), parserOffset));
     }
 
+    /** Returns the timer that gets the frames. It makes marks once it gets arrival times too. */
+    public CaptureTimer getTimer() {
+        return timer;
+    }
+
     public ContainerFormat getFormat() {
         return parser.getFormat();
     }
@@ -130,7 +137,18 @@ public final class BoundaryScanner {
         }
 
         @Override
+        public void startPrimaryFrame(long offset, long bufferedMillis, boolean isTimestampJump) {
+            timer.startFrame(offset, bufferedMillis, isTimestampJump);
+        }
+
+        @Override
+        public void markKeyFrame() {
+            timer.markKeyFrame();
+        }
+
+        @Override
         public void addBoundary(long offset) {
+            timer.addBoundary(offset);
             boundary = Math.max(boundary, offset);
         }
 
@@ -141,12 +159,14 @@ public final class BoundaryScanner {
 
         @Override
         public void startContainer(long offset) {
+            timer.startContainer(offset);
             containerOffset = offset;
             lastFormat = parser.getFormat();
         }
 
         @Override
         public void interruptStream(long offset) {
+            timer.interruptStream();
             searchStartOffset = offset;
             if (lastFormat == ContainerFormat.MPEG_TS && offset - containerOffset >= MIN_TRANSPORT_STREAM_BYTES) {
                 damageEndOffset = offset + MAX_DAMAGE_BYTES;

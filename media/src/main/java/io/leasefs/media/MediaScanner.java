@@ -8,6 +8,7 @@ import io.leasefs.media.scan.InputFormat;
 import io.leasefs.media.scan.ScanEvent;
 import io.leasefs.media.scan.ScanPosition;
 import io.leasefs.media.scan.Span;
+import io.leasefs.media.time.CaptureTimer;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 
@@ -25,9 +26,14 @@ public final class MediaScanner {
 
     /** The first scanned byte has the offset of {@code position}. */
     public MediaScanner(InputFormat format, ScanPosition position, Consumer<ScanEvent> consumer) {
+        this(format, position, consumer, new CaptureTimer());
+    }
+
+    /** Also reports the frames to {@code timer}. */
+    public MediaScanner(InputFormat format, ScanPosition position, Consumer<ScanEvent> consumer, CaptureTimer timer) {
         this.format = format;
         this.startPosition = position;
-        classifier = new SpanClassifier(format, position, consumer);
+        classifier = new SpanClassifier(format, position, consumer, timer);
         parser = new InputParser(classifier, format, position.offset());
         classifier.loadHeader(parser, position);
     }

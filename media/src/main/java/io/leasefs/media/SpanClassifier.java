@@ -11,6 +11,7 @@ import io.leasefs.media.scan.ScanPosition;
 import io.leasefs.media.scan.ScanPosition.State;
 import io.leasefs.media.scan.Span;
 import io.leasefs.media.scan.Span.Kind;
+import io.leasefs.media.time.CaptureTimer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -32,6 +33,7 @@ final class SpanClassifier implements ParserListener {
 
     private final InputFormat format;
     private final Consumer<ScanEvent> consumer;
+    private final CaptureTimer timer;
     private final OverlapFinder overlapFinder = new OverlapFinder();
 
     /** These await a boundary after them, in the order of their offsets. */
@@ -60,7 +62,8 @@ final class SpanClassifier implements ParserListener {
 
     private boolean isFormatReported;
 
-    SpanClassifier(InputFormat format, ScanPosition position, Consumer<ScanEvent> consumer) {
+    SpanClassifier(InputFormat format, ScanPosition position, Consumer<ScanEvent> consumer, CaptureTimer timer) {
+        this.timer = timer;
         this.format = format;
         this.consumer = consumer;
         state = position.state() == State.START && format != InputFormat.AUTO && format != InputFormat.RAW
@@ -121,6 +124,7 @@ final class SpanClassifier implements ParserListener {
         if (isLoadingHeader || offset <= classifiedOffset) {
             return;
         }
+        timer.addBoundary(offset);
         while (!keyFrames.isEmpty() && keyFrames.get(0).keyFrame.offset() < offset) {
             passKeyFrame(keyFrames.remove(0));
         }
@@ -133,6 +137,7 @@ final class SpanClassifier implements ParserListener {
 
     @Override
     public void interruptStream(long offset) {
+        timer.interruptStream();
         state = State.SEARCHING;
         keyFrames.clear();
         replacements.clear();
@@ -155,6 +160,7 @@ final class SpanClassifier implements ParserListener {
 
     @Override
     public void startContainer(long offset) {
+        timer.startContainer(offset);
         endForeignBytes();
         if (state == State.START && hasText) {
             consumer.accept(ForeignData.createTextProblem(offset));
@@ -222,6 +228,18 @@ final class SpanClassifier implements ParserListener {
     @Override
     public boolean isAwaitingKeyFrame() {
         return state != State.IN_FILE && keyFrames.stream().allMatch(pending -> pending.keyFrame.entryPoint() == null);
+    }
+
+    @Override
+    public void startPrimaryFrame(long offset, long bufferedMillis, boolean isTimestampJump) {
+        if (!isLoadingHeader) {
+            timer.startFrame(offset, bufferedMillis, isTimestampJump);
+        }
+    }
+
+    @Override
+    public void markKeyFrame() {
+        timer.markKeyFrame();
     }
 
     @Override

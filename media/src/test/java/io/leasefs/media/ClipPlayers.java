@@ -1,9 +1,7 @@
 package io.leasefs.media;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.base.Splitter;
 import io.leasefs.testkit.Clips;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,11 +10,6 @@ import java.util.List;
 
 /** Decodes files with ffmpeg and GStreamer, and returns a checksum for each frame. */
 record ClipPlayers(Path directory) {
-    static boolean hasGstreamer() throws Exception {
-        String command = "gst-inspect-1.0 --exists checksumsink && gst-inspect-1.0 --exists avdec_h264";
-        return new ProcessBuilder("sh", "-c", command).start().waitFor() == 0;
-    }
-
     /** Decodes the first stream, and fails at any error. */
     List<String> decodeStrictly(byte[] file) throws Exception {
         return Clips.decodeFrames("-i " + writeFile(file));
@@ -40,17 +33,7 @@ record ClipPlayers(Path directory) {
 
     /** Decodes the first video stream. */
     List<String> decodeWithGstreamer(byte[] file) throws Exception {
-        Process process = new ProcessBuilder(Splitter.on(' ')
-                        .splitToList("gst-launch-1.0 -q filesrc location=" + writeFile(file)
-                                + " ! decodebin ! videoconvert ! video/x-raw,format=RGBx ! checksumsink sync=false"))
-                .redirectErrorStream(true)
-                .start();
-        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-        assertThat(process.waitFor()).as(output).isZero();
-        return output.lines()
-                .filter(line -> line.matches("[0-9:.]+ [0-9a-f]{40}"))
-                .map(line -> line.substring(line.indexOf(' ') + 1))
-                .toList();
+        return Clips.decodeWithGstreamer(writeFile(file).toUri());
     }
 
     private Path writeFile(byte[] file) throws Exception {

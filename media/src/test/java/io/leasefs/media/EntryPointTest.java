@@ -164,7 +164,7 @@ class EntryPointTest {
                 MJPEG + " -an" + MATROSKA
             })
     void gstreamerPlaysEachFrame(String options) throws Exception {
-        assumeTrue(ClipPlayers.hasGstreamer(), "GStreamer with its bad and libav plugins is not installed");
+        assumeTrue(Clips.hasGstreamer(), "GStreamer with its bad and libav plugins is not installed");
         byte[] clip = Clips.encodeClip(options.contains(INTRA_REFRESH) ? 7 : 4, options);
         List<String> expectedFrames = players.decodeWithGstreamer(clip);
         List<byte[]> files = scanIntactClip(clip).splitAtEntryPoints();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,6 +57,26 @@ public final class Clips {
     /** Asserts that the input decodes without an error or a corrupt packet, and returns each video frame's checksum. */
     public static List<String> decodeFrames(String inputOptions) throws IOException, InterruptedException {
         return parseFrames(new String(runFfmpeg(createDecodeArguments(inputOptions)), UTF_8));
+    }
+
+    public static boolean hasGstreamer() throws IOException, InterruptedException {
+        String command = "gst-inspect-1.0 --exists checksumsink && gst-inspect-1.0 --exists avdec_h264";
+        return new ProcessBuilder("sh", "-c", command).start().waitFor() == 0;
+    }
+
+    /** Returns a checksum for each frame of the first video stream. */
+    public static List<String> decodeWithGstreamer(URI uri) throws IOException, InterruptedException {
+        Process process = new ProcessBuilder(Splitter.on(' ')
+                        .splitToList("gst-launch-1.0 -q uridecodebin uri=" + uri
+                                + " ! videoconvert ! video/x-raw,format=RGBx ! checksumsink sync=false"))
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        assertThat(process.waitFor()).as(output).isZero();
+        return output.lines()
+                .filter(line -> line.matches("[0-9:.]+ [0-9a-f]{40}"))
+                .map(line -> line.substring(line.indexOf(' ') + 1))
+                .toList();
     }
 
     public static String createDecodeArguments(String inputOptions) {

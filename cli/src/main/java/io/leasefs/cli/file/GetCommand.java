@@ -1,22 +1,13 @@
 package io.leasefs.cli.file;
 
 import io.leasefs.cli.common.ClientCommand;
-import io.leasefs.cli.common.PrivateFiles;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.LeaseFsInputStream;
 import io.leasefs.protocol.FilePath;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
-import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,8 +17,6 @@ import picocli.CommandLine.Parameters;
         name = "get",
         description = "Copy a file or tree out of LeaseFS. A failed copy leaves the local file as it was.")
 public final class GetCommand extends ClientCommand {
-    private static final Pattern STDOUT_PATH = Pattern.compile("/dev/stdout|(/dev|/proc/self)/fd/1");
-    private static final Pattern DESCRIPTOR_PATH = Pattern.compile("/dev/stderr|(/dev|/proc/\\w+)/fd/\\d+");
 
     @Parameters(index = "0", paramLabel = "PATH", description = "The file. An open one ends at its last flush.")
     FilePath path;
@@ -107,43 +96,6 @@ public final class GetCommand extends ClientCommand {
     }
 
     private void writeFile(LeaseFsInputStream input, Path localFile) throws IOException {
-        if (STDOUT_PATH.matcher(localFile.toString()).matches()) {
-            // Opening the path would give another file offset than the caller's.
-            copier.copyBytes(input, stdout);
-        } else if (!Files.exists(localFile)) {
-            replaceFile(input, PrivateFiles.resolveSymbolicLink(localFile).toAbsolutePath());
-        } else if (DESCRIPTOR_PATH.matcher(localFile.toString()).matches()) {
-            // The caller keeps writing to this descriptor, so its file must be neither replaced nor truncated.
-            try (OutputStream output = Files.newOutputStream(localFile, StandardOpenOption.APPEND)) {
-                copier.copyBytes(input, output);
-            }
-        } else if (Files.isRegularFile(localFile)) {
-            replaceFile(input, localFile.toRealPath());
-        } else {
-            // A rename would replace the device or the pipe.
-            try (OutputStream output = Files.newOutputStream(localFile)) {
-                copier.copyBytes(input, output);
-            }
-        }
-    }
-
-    private void replaceFile(LeaseFsInputStream input, Path localFile) throws IOException {
-        Path parentDirectory = localFile.resolveSibling("");
-        if (!Files.isDirectory(parentDirectory)) {
-            throw new NoSuchFileException(parentDirectory.toString());
-        }
-        Path temporaryFile = localFile.resolveSibling(".leasefs-" + UUID.randomUUID() + ".tmp");
-        // Deletes the temporary file also if SIGINT or SIGTERM ends the command.
-        temporaryFile.toFile().deleteOnExit();
-        try (var channel = FileChannel.open(temporaryFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-            if (Files.exists(localFile)) {
-                Files.setPosixFilePermissions(temporaryFile, Files.getPosixFilePermissions(localFile));
-            }
-            copier.copyBytes(input, Channels.newOutputStream(channel));
-            channel.force(false);
-            Files.move(temporaryFile, localFile, StandardCopyOption.ATOMIC_MOVE);
-        } finally {
-            Files.deleteIfExists(temporaryFile);
-        }
+        LocalFiles.writeFile(localFile, stdout, output -> copier.copyBytes(input, output));
     }
 }

@@ -3,6 +3,7 @@ package io.leasefs.cli.file;
 import io.leasefs.cli.common.ClientCommand;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.LeaseFsInputStream;
+import io.leasefs.client.playback.Footage;
 import io.leasefs.protocol.FilePath;
 import java.io.IOException;
 import java.util.Optional;
@@ -14,7 +15,10 @@ import picocli.CommandLine.Parameters;
 public final class TailCommand extends ClientCommand {
     private static final long DEFAULT_TAIL_BYTES = 1024;
 
-    @Parameters(paramLabel = "PATH", description = "The file.")
+    @Parameters(
+            paramLabel = "PATH",
+            description =
+                    "The file, or with -f a feed's directory, which is printed as one playable stream from its newest key frame on.")
     FilePath path;
 
     @Option(
@@ -30,6 +34,13 @@ public final class TailCommand extends ClientCommand {
 
     @Override
     protected void runWithClient(LeaseFsClient client) throws IOException {
+        if (shouldFollow && Listings.isDirectory(client, path.toString())) {
+            if (tailBytes.isPresent()) {
+                throw createUsageError("--bytes needs a file, and " + path + " is a directory");
+            }
+            new Footage(client, path.toString()).followFeed(stdout);
+            return;
+        }
         try (LeaseFsInputStream input = client.openFile(path.toString())) {
             long byteCount = tailBytes.orElse(shouldFollow ? Long.MAX_VALUE : DEFAULT_TAIL_BYTES);
             if (byteCount < Long.MAX_VALUE) {

@@ -35,6 +35,12 @@ final class ResponseValidator {
             case LIST -> response.hasListing() && isValidPage(request, response.getListing());
             case LIST_REFUSED_CREATIONS -> response.hasRefusedCreationPage();
             case FIND_NEXT_NAME_INDEX -> response.hasNextNameIndex() && response.getNextNameIndex() >= 0;
+            case LIST_FOOTAGE ->
+                response.hasFootagePage()
+                        && (response.getFootagePage().getNextStartAfterNamesCount() == 0
+                                || !response.getFootagePage()
+                                        .getNextStartAfterNamesList()
+                                        .equals(request.getListFootage().getStartAfterNamesList()));
             case LIST_CHUNKS -> isValidChunkList(response.getChunkList());
             case LIST_TRASH ->
                 response.hasTrashPage()

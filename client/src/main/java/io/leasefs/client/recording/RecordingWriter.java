@@ -6,12 +6,16 @@ import io.leasefs.client.LeaseFsOutputStream;
 import io.leasefs.client.runtime.Failures;
 import io.leasefs.media.BoundaryScanner;
 import io.leasefs.media.scan.ContainerFormat;
+import io.leasefs.media.time.TimeMark;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.InstantSource;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a stream to a file with flush points at the stream's {@linkplain BoundaryScanner boundaries} only. One thread
@@ -21,12 +25,16 @@ import java.util.zip.CRC32C;
  * When the tail exceeds {@link BoundaryScanner#MAX_TAIL_BYTES}, its boundary is flushed at once and the tail is written without a
  * flush point. So the memory does not depend on the size of a fragment.
  *
+ * <p>It stores the capture times of the key frames, and of the last byte before each flush. That byte is withheld until the flush or the
+ * next write, and counts as written.
+ *
  * <p>Invariant: either {@code writtenOffset == boundary}, or a flush at {@code boundary} has been started.
  */
 public final class RecordingWriter {
     private final LeaseFsOutputStream output;
     private final Consumer<CompletableFuture<Long>> flushListener;
     private final BoundaryScanner scanner;
+    private final InstantSource clock;
 
     /** Its remaining bytes are those from {@code writtenOffset} on. Only the writing thread uses it. */
     private ByteBuffer tail = ByteBuffer.allocate(0);
@@ -34,6 +42,11 @@ public final class RecordingWriter {
     /** Covers all bytes after the last boundary, including those already written. Only the writing thread uses it. */
     private final CRC32C tailChecksum = new CRC32C();
 
+    /** The mark of the byte before the boundary, if {@code lastByte} withholds that byte. */
+    private @Nullable TimeMark endMark;
+
+    private byte lastByte;
+    private long receivedOffset;
     private long boundary;
     private long writtenOffset;
     private long flushOffset;
@@ -42,6 +55,13 @@ public final class RecordingWriter {
 
     /** {@code flushListener} gets the future of each flush's file length, in order and under this object's lock. */
     public RecordingWriter(LeaseFsOutputStream output, Consumer<CompletableFuture<Long>> flushListener) {
+        this(output, flushListener, output.getClock());
+    }
+
+    /** {@code clock} gives the bytes of each write their capture time. */
+    public RecordingWriter(
+            LeaseFsOutputStream output, Consumer<CompletableFuture<Long>> flushListener, InstantSource clock) {
+        this.clock = clock;
         this.output = output;
         this.scanner = output.getPosition() > 0 ? BoundaryScanner.createForContinuation() : new BoundaryScanner();
         this.flushListener = flushListener;
@@ -49,6 +69,10 @@ public final class RecordingWriter {
 
     /** Appends the remaining bytes of {@code source}, and blocks while the client's buffer is full. */
     public void write(ByteBuffer source) throws IOException {
+        if (source.hasRemaining()) {
+            scanner.getTimer().addArrival(receivedOffset, clock.millis());
+            receivedOffset += source.remaining();
+        }
         scanner.scanBytes(source);
         waitForResult(startWrites(source));
         int tailBytes = tail.remaining() + source.remaining();
@@ -67,6 +91,7 @@ public final class RecordingWriter {
     public synchronized void startFlush() {
         if (boundary > flushOffset) {
             flushOffset = boundary;
+            writeLastByte(endMark);
             CompletableFuture<Long> flush = output.flushAsync();
             lastFlush = flush;
             flushListener.accept(flush);
@@ -104,7 +129,7 @@ public final class RecordingWriter {
     /** Closes the file of a stream that has ended, with all of its bytes. */
     public void closeAtEnd() throws IOException {
         disableFlushes();
-        output.write(tail);
+        waitForResult(writeTail());
         output.close();
     }
 
@@ -125,6 +150,13 @@ public final class RecordingWriter {
 
     private synchronized void disableFlushes() {
         flushOffset = Long.MAX_VALUE;
+        writeLastByte(endMark);
+    }
+
+    private synchronized CompletableFuture<?> writeTail() {
+        writeToEndMark(receivedOffset, ByteBuffer.allocate(0));
+        writeLastByte(endMark);
+        return lastWrite;
     }
 
     /** Leaves at most {@link BoundaryScanner#MAX_TAIL_BYTES}, or the scanner's lookahead, in {@code tail} and {@code source}. */
@@ -132,7 +164,7 @@ public final class RecordingWriter {
         long endOffset = writtenOffset + tail.remaining() + source.remaining();
         if (scanner.getBoundary() > boundary) {
             boundary = scanner.getBoundary();
-            writeUpTo(boundary, source);
+            writeToEndMark(boundary, source);
             tailChecksum.reset();
             tailChecksum.update(tail.duplicate());
         }
@@ -144,7 +176,42 @@ public final class RecordingWriter {
         return lastWrite;
     }
 
+    private void writeToEndMark(long endOffset, ByteBuffer source) {
+        TimeMark mark =
+                isContainer() && endOffset > writtenOffset ? scanner.getTimer().findEndMark(endOffset) : null;
+        writeUpTo(mark == null ? endOffset : endOffset - 1, source);
+        if (mark != null) {
+            writeLastByte(null);
+            lastByte = (tail.hasRemaining() ? tail : source).get();
+            endMark = mark;
+            writtenOffset++;
+        }
+    }
+
+    /** Writes the withheld byte, if there is one, with {@code mark} or else with the timer's own mark for it. */
+    private void writeLastByte(@Nullable TimeMark mark) {
+        if (endMark != null) {
+            (mark == null ? scanner.getTimer().listMarks(writtenOffset - 1, writtenOffset) : List.of(mark))
+                    .forEach(lastMark -> output.startPacket(CaptureTimes.convertMark(lastMark)));
+            lastWrite = output.writeAsync(ByteBuffer.wrap(new byte[] {lastByte}));
+            endMark = null;
+        }
+    }
+
     private void writeUpTo(long endOffset, ByteBuffer source) {
+        if (endOffset <= writtenOffset) {
+            return;
+        }
+        writeLastByte(null);
+        for (TimeMark mark : scanner.getTimer().listMarks(writtenOffset, endOffset)) {
+            writeBytes(mark.offset(), source);
+            output.startPacket(CaptureTimes.convertMark(mark));
+        }
+        writeBytes(endOffset, source);
+        scanner.getTimer().discardMarksBefore(endOffset);
+    }
+
+    private void writeBytes(long endOffset, ByteBuffer source) {
         for (ByteBuffer buffer : new ByteBuffer[] {tail, source}) {
             int byteCount = (int) Math.min(buffer.remaining(), endOffset - writtenOffset);
             if (byteCount > 0) {

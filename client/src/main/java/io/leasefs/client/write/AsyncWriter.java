@@ -71,6 +71,11 @@ public final class AsyncWriter {
         loop.trySubmit(() -> writer.abort(cause));
     }
 
+    /** Returns the client's wall clock, for capture times. */
+    public long getWallClockMillis() {
+        return loop.getEventLoop().getWallClockMillis();
+    }
+
     public long getFileId() {
         return writer.getFileId();
     }

@@ -17,6 +17,7 @@ final class ChunkSealer {
     private final WriterLease lease;
     private final OpenChunks chunks;
     private final SendWindow window;
+    private final FlushedRuns captureRuns;
     private final WriterChunk.Listener listener;
     private final Backoff backoff;
     private long sealedLength;
@@ -24,7 +25,13 @@ final class ChunkSealer {
     private boolean isBusy;
 
     ChunkSealer(
-            WriterGroup group, WriterLease lease, OpenChunks chunks, SendWindow window, WriterChunk.Listener listener) {
+            WriterGroup group,
+            WriterLease lease,
+            OpenChunks chunks,
+            SendWindow window,
+            FlushedRuns captureRuns,
+            WriterChunk.Listener listener) {
+        this.captureRuns = captureRuns;
         this.group = group;
         this.lease = lease;
         this.chunks = chunks;
@@ -83,8 +90,10 @@ final class ChunkSealer {
     }
 
     private SealChunks.Builder createEdit(List<WriterChunk> sealableChunks) {
-        SealChunks.Builder edit =
-                SealChunks.newBuilder().setLease(lease.lease()).setFlushPoint(window.getFlushedLength());
+        SealChunks.Builder edit = SealChunks.newBuilder()
+                .setLease(lease.lease())
+                .setFlushPoint(window.getFlushedLength())
+                .addAllCaptureRuns(captureRuns.listRuns(window.getFlushedLength()));
         sealableChunks.forEach(chunk -> edit.addSeals(chunk.createSeal()));
         return edit;
     }

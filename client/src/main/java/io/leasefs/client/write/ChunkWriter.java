@@ -97,7 +97,7 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
         List<Long> preferredIds = group.releasedPipelines.isEmpty() ? List.of() : group.releasedPipelines.remove();
         this.creator =
                 new ChunkCreator(group, lease, grant.getNextChunkIndex(), preferredIds, waitClock::getNanos, this);
-        this.sealer = new ChunkSealer(group, lease, chunks, window, this);
+        this.sealer = new ChunkSealer(group, lease, chunks, window, buffer.captureRuns, this);
     }
 
     long getFileId() {

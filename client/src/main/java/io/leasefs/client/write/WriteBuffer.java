@@ -112,6 +112,7 @@ final class WriteBuffer {
         }
     }
 
+    final FlushedRuns captureRuns;
     private final WriterGroup group;
     private final PacketBatch.Source batchSource;
     private final Runnable drainTask;
@@ -155,6 +156,7 @@ final class WriteBuffer {
                 () -> acknowledgedFlushPoint);
         this.drainTask = drainTask;
         this.overflowHandler = overflowHandler;
+        this.captureRuns = new FlushedRuns(startOffset);
         this.writtenOffset = startOffset;
         this.lastFlushPoint = startOffset;
         this.acknowledgedFlushPoint = startOffset;
@@ -253,6 +255,7 @@ final class WriteBuffer {
     }
 
     void completeFlushes(long flushedLength) {
+        captureRuns.recordFlush(flushedLength);
         while (true) {
             PendingFlush flush;
             synchronized (this) {
@@ -392,6 +395,7 @@ final class WriteBuffer {
     private void appendBytes(PacketBatch batch, ByteBuffer source, int byteCount) {
         if (nextCaptureTime != null) {
             batch.startPacket(nextCaptureTime);
+            captureRuns.addMark(writtenOffset, nextCaptureTime);
             nextCaptureTime = null;
         }
         batch.appendBytes(source, byteCount);

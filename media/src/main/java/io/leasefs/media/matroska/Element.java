@@ -1,5 +1,8 @@
 package io.leasefs.media.matroska;
 
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +27,9 @@ record Element(int id, int headerBytes, long bodyBytes) {
     static final int TRACK_NUMBER = 0xD7;
     static final int TRACK_TYPE = 0x83;
     static final int CODEC_ID = 0x86;
+    static final int CODEC_PRIVATE = 0x63A2;
+    static final int TIMESTAMP_SCALE = 0x2AD7B1;
+    static final int DURATION = 0x4489;
     static final int CLUSTER = 0x1F43B675;
     static final int TIMESTAMP = 0xE7;
     static final int SILENT_TRACKS = 0x5854;
@@ -78,6 +84,14 @@ record Element(int id, int headerBytes, long bodyBytes) {
             index += (int) element.getTotalBytes();
         }
         return children;
+    }
+
+    /** Returns an element whose size has eight bytes. */
+    static ByteString encodeElement(int id, ByteString body) {
+        int skippedBytes = Integer.numberOfLeadingZeros(id) / Byte.SIZE;
+        return ByteString.copyFrom(Ints.toByteArray(id), skippedBytes, Integer.BYTES - skippedBytes)
+                .concat(ByteString.copyFrom(Longs.toByteArray(1L << 56 | body.size())))
+                .concat(body);
     }
 
     long getTotalBytes() {

@@ -52,14 +52,14 @@ public final class MatroskaParser extends ElementParser {
 
     private static final int MAX_SMALL_ELEMENT_BYTES = 8 << 20;
     private static final int MAX_BLOCK_COUNT_BEFORE_VIDEO = 64;
-    private static final int VIDEO_TRACK_TYPE = 1;
+    static final int VIDEO_TRACK_TYPE = 1;
     private static final int KEY_FRAME_FLAG = 0x80;
 
     /** The time and the flags, which follow a block's track number. */
-    private static final int BLOCK_FIELD_BYTES = 3;
+    static final int BLOCK_FIELD_BYTES = 3;
 
-    private static final ByteString UNSIZED_SEGMENT = ByteString.fromHex("1853806701ffffffffffffff");
-    private static final ByteString UNSIZED_CLUSTER = ByteString.fromHex("1f43b67501ffffffffffffff");
+    static final ByteString UNSIZED_SEGMENT = ByteString.fromHex("1853806701ffffffffffffff");
+    static final ByteString UNSIZED_CLUSTER = ByteString.fromHex("1f43b67501ffffffffffffff");
 
     private final Map<Long, Codec> videoCodecsByTrack = new LinkedHashMap<>();
 
@@ -146,6 +146,16 @@ public final class MatroskaParser extends ElementParser {
         if (!isValid(next)) {
             return Match.NO;
         }
+        if (next.id() == Element.SIMPLE_BLOCK) {
+            int prefixBytes = (int) Math.min(next.bodyBytes(), Long.BYTES + BLOCK_FIELD_BYTES);
+            if (bytes.limit() < next.headerBytes() + prefixBytes) {
+                return Match.NEEDS_MORE_BYTES;
+            }
+            ByteBuffer block = bytes.slice(next.headerBytes(), prefixBytes);
+            if (hasBlockHeader(block)) {
+                reportPrimaryFrame(getOffset(), block, hasKeyFrameFlag(block));
+            }
+        }
         element = next;
         elementOffset = getOffset();
         switch (next.id()) {
@@ -192,8 +202,7 @@ public final class MatroskaParser extends ElementParser {
             case Element.BLOCK -> groupBlock = hasBlockHeader(body) ? body : null;
             case Element.SIMPLE_BLOCK -> {
                 if (hasBlockHeader(body)) {
-                    int flags = body.get(Element.getVarintBytes(body, 0) + Short.BYTES);
-                    addBlock(elementOffset, body, (flags & KEY_FRAME_FLAG) != 0);
+                    addBlock(elementOffset, body, hasKeyFrameFlag(body));
                 }
             }
             default -> {}
@@ -202,6 +211,7 @@ public final class MatroskaParser extends ElementParser {
         if (endsGroup) {
             groupEndOffset = 0;
             if (groupBlock != null) {
+                reportPrimaryFrame(groupOffset, groupBlock, !hasGroupReference);
                 addBlock(groupOffset, groupBlock, !hasGroupReference);
             }
         }
@@ -294,6 +304,25 @@ public final class MatroskaParser extends ElementParser {
         listener.setVideoTracks(videoCodecsByTrack.keySet(), Set.of("Matroska"));
     }
 
+    /** A cluster that declares its size arrives at once, and counts as one frame. */
+    private void reportPrimaryFrame(long blockOffset, ByteBuffer block, boolean isKeyFrame) {
+        if (videoTrackNumber != 0 && Element.readVarint(block, 0) != videoTrackNumber) {
+            return;
+        }
+        if (isFirstVideoBlockPending && listener.getBoundary() <= clusterOffset) {
+            listener.startPrimaryFrame(clusterOffset, 0, false);
+        } else if (clusterEndOffset == 0) {
+            listener.startPrimaryFrame(blockOffset, 0, false);
+        }
+        if (isKeyFrame) {
+            listener.markKeyFrame();
+        }
+    }
+
+    static boolean hasKeyFrameFlag(ByteBuffer block) {
+        return (block.get(Element.getVarintBytes(block, 0) + Short.BYTES) & KEY_FRAME_FLAG) != 0;
+    }
+
     private void addBlock(long blockOffset, ByteBuffer block, boolean isKeyFrame) {
         long trackNumber = Element.readVarint(block, 0);
         Codec codec = videoCodecsByTrack.get(trackNumber);
@@ -361,7 +390,7 @@ public final class MatroskaParser extends ElementParser {
         return !Element.parseChildren(body).isEmpty();
     }
 
-    private static boolean hasBlockHeader(ByteBuffer block) {
+    static boolean hasBlockHeader(ByteBuffer block) {
         return block.hasRemaining()
                 && block.get(0) != 0
                 && Element.getVarintBytes(block, 0) + BLOCK_FIELD_BYTES <= block.limit();

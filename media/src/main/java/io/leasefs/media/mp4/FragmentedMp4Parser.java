@@ -12,6 +12,7 @@ import io.leasefs.media.scan.EntryPoint;
 import io.leasefs.media.scan.Problem;
 import io.leasefs.media.scan.Replacement;
 import io.leasefs.media.scan.ScanPosition;
+import io.leasefs.media.time.CaptureTimer;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
@@ -45,6 +46,7 @@ public final class FragmentedMp4Parser extends ElementParser {
     private static final int MAX_INTERLEAVED_FRAGMENT_COUNT = 16;
 
     private static final int MAX_FRAGMENT_COUNT_BEFORE_VIDEO = 8;
+    private static final long MAX_BUFFERED_MILLIS = 600_000;
 
     private Mp4Movie movie = Mp4Movie.UNKNOWN;
     private ByteString fileType = ByteString.EMPTY;
@@ -65,6 +67,8 @@ public final class FragmentedMp4Parser extends ElementParser {
     /** The end of the samples that the {@code moof} boxes so far have listed. */
     private long dataEndOffset;
 
+    private long timedUnitOffset = -1;
+    private long primaryEndTime;
     private int incompleteFragmentCount;
     private boolean hasMovie;
     private boolean isFragmented;
@@ -241,6 +245,7 @@ public final class FragmentedMp4Parser extends ElementParser {
                 listener.addReplacement(
                         new Replacement(boxOffset + box.getHeaderBytes(), ByteString.copyFrom(box.getBody())));
             }
+            reportPrimaryFrames(fragment);
             findKeyFrames(box, fragment, isFirstOfUnit);
             fragment.getDataEndOffset().ifPresent(endOffset -> {
                 dataEndOffset = Math.max(dataEndOffset, boxOffset + endOffset);
@@ -251,6 +256,31 @@ public final class FragmentedMp4Parser extends ElementParser {
         } catch (MalformedMp4Exception error) {
             // The next mdat box ends a fragment whose samples are unknown.
             endVideoUnit();
+        }
+    }
+
+    private void reportPrimaryFrames(Mp4Fragment fragment) {
+        List<TrackFragment> tracks = movie.tracks().isEmpty()
+                ? List.of()
+                : fragment.findTracks(movie.tracks().get(0).id());
+        long timescale = tracks.isEmpty() ? 0 : tracks.get(0).getTrack().timescale();
+        if (timescale == 0 || timedUnitOffset == unitOffset) {
+            return;
+        }
+        timedUnitOffset = unitOffset;
+        // A muxer extends the last frame before a pause up to the next frame.
+        long maxTicks = timescale * CaptureTimer.MAX_PAUSE_MILLIS / 1000;
+        double ticks = tracks.stream()
+                .mapToDouble(track -> track.sumDurations(maxTicks))
+                .sum();
+        long step = tracks.get(0).getStartTime() - primaryEndTime;
+        primaryEndTime = tracks.get(tracks.size() - 1).getEndTime();
+        listener.startPrimaryFrame(
+                unitOffset,
+                (long) Math.min(MAX_BUFFERED_MILLIS, ticks * 1000 / timescale),
+                tracks.get(0).hasStartTime() && Math.abs(step) > maxTicks);
+        if (tracks.stream().anyMatch(track -> track.findFirstKeyFrame() != null)) {
+            listener.markKeyFrame();
         }
     }
 

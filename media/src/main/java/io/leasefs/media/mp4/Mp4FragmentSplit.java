@@ -71,7 +71,7 @@ record Mp4FragmentSplit(ByteString firstBody, ByteString secondBox, Sample keyFr
         return createBox("moof", sequence.concat(createBox("traf", trackPrefix.concat(runBoxes))));
     }
 
-    private static List<List<Sample>> groupContiguousSamples(List<Sample> samples) {
+    static List<List<Sample>> groupContiguousSamples(List<Sample> samples) {
         var runs = new ArrayList<List<Sample>>();
         int startIndex = 0;
         for (int index = 1; index <= samples.size(); index++) {
@@ -84,7 +84,7 @@ record Mp4FragmentSplit(ByteString firstBody, ByteString secondBox, Sample keyFr
         return runs;
     }
 
-    private static ByteString createRun(List<Sample> samples, int version, int offsetShift) {
+    static ByteString createRun(List<Sample> samples, int version, int offsetShift) {
         ByteBuffer run = ByteBuffer.allocate(RUN_PREFIX_BYTES + SAMPLE_BYTES * samples.size());
         run.putInt(version | TrackRun.DATA_OFFSET_PRESENT | TrackRun.SAMPLE_FIELDS)
                 .putInt(samples.size())
@@ -109,7 +109,7 @@ record Mp4FragmentSplit(ByteString firstBody, ByteString secondBox, Sample keyFr
                                 body.slice(Integer.BYTES, Integer.BYTES * (descriptionFlag == 0 ? 1 : 2)))));
     }
 
-    private static ByteString createDecodeTime(long time) {
+    static ByteString createDecodeTime(long time) {
         return createBox(
                 "tfdt",
                 ByteString.copyFrom(ByteBuffer.allocate(Integer.BYTES + Long.BYTES)
@@ -118,7 +118,7 @@ record Mp4FragmentSplit(ByteString firstBody, ByteString secondBox, Sample keyFr
                         .array()));
     }
 
-    private static ByteString createBox(String type, ByteString body) {
+    static ByteString createBox(String type, ByteString body) {
         return ByteString.copyFrom(Ints.toByteArray(Mp4Box.HEADER_BYTES + body.size()))
                 .concat(ByteString.copyFrom(type, ISO_8859_1))
                 .concat(body);

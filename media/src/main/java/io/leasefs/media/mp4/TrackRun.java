@@ -2,6 +2,7 @@ package io.leasefs.media.mp4;
 
 import io.leasefs.media.mp4.Mp4Track.SampleDefaults;
 import java.nio.ByteBuffer;
+import java.util.stream.IntStream;
 
 /** A {@code trun} box: adjacent samples of one track. A run without fields per sample can declare any count, so nothing iterates over it. */
 final class TrackRun {
@@ -56,6 +57,17 @@ final class TrackRun {
 
     long getEndTime() {
         return startTime + sumField(DURATION_PRESENT, defaults.duration());
+    }
+
+    /** Omits the samples that last longer than {@code maxDuration}. */
+    double sumDurations(long maxDuration) {
+        if ((flags & DURATION_PRESENT) == 0) {
+            return defaults.duration() > maxDuration ? 0 : (double) sampleCount * defaults.duration();
+        }
+        return IntStream.range(0, (int) sampleCount)
+                .mapToDouble(sampleIndex -> getField(sampleIndex, DURATION_PRESENT, 0))
+                .filter(duration -> duration <= maxDuration)
+                .sum();
     }
 
     /** Returns whether all samples after {@code sample} have its flags. */

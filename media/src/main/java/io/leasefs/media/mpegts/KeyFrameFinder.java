@@ -9,6 +9,7 @@ import io.leasefs.media.parser.KeyFrame;
 import io.leasefs.media.parser.ParserListener;
 import io.leasefs.media.scan.EntryPoint;
 import io.leasefs.media.scan.Problem;
+import io.leasefs.media.time.CaptureTimer;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
@@ -32,6 +33,14 @@ final class KeyFrameFinder {
     /** A video PES packet of undeclared length without a timestamp. */
     private static final ByteString PES_HEADER = ByteString.fromHex("000001e00000800000");
 
+    /** Some muxers write presentation times in place of decoding times, which then go back by a few frames. */
+    private static final long MAX_REORDERING_TICKS = 90 * 400;
+
+    private static final long MAX_PAUSE_TICKS = 90 * CaptureTimer.MAX_PAUSE_MILLIS;
+
+    /** A frame that reaches this many packets is inspected before its end too, while a writer still withholds its start. */
+    private static final int EARLY_INSPECTION_PACKET_COUNT = 256;
+
     private record Frame(
             long offset,
             boolean isPrimary,
@@ -48,6 +57,7 @@ final class KeyFrameFinder {
         ByteBuffer framePrefix = ByteBuffer.allocate(0);
         boolean hasMarkedKeyFrames;
         boolean isProblemReported;
+        int framePacketCount;
 
         @Nullable
         Frame frame;
@@ -64,6 +74,7 @@ final class KeyFrameFinder {
     private final Map<Integer, Track> tracksByPid = new HashMap<>();
     private @Nullable Track primaryTrack;
     private long pendingStartOffset = Long.MAX_VALUE;
+    private long lastDecodingTime = -1;
     private boolean hasOwnHeader;
     private boolean isSplitRequired;
     private boolean isPrimaryFrameStartRefuted;
@@ -103,8 +114,12 @@ final class KeyFrameFinder {
     }
 
     void startFrame(ElementaryStream stream, TransportPacket packet, boolean isPrimary) {
-        if (!listener.needsKeyFrames()) {
-            return;
+        if (isPrimary) {
+            long time = packet.getDecodingTime();
+            long step = time < 0 || lastDecodingTime < 0 ? 0 : TransportPacket.subtractTimes(time, lastDecodingTime);
+            lastDecodingTime = time < 0 ? lastDecodingTime : time;
+            listener.startPrimaryFrame(
+                    stream.getUnitOffset(), 0, step < -MAX_REORDERING_TICKS || step > MAX_PAUSE_TICKS);
         }
         if (stream.isVideo()) {
             listener.addVideoFrames(stream.pid, isPrimary, 1);
@@ -144,6 +159,15 @@ final class KeyFrameFinder {
             } else {
                 track.framePrefix.limit(track.framePrefix.position());
             }
+            if (++track.framePacketCount == EARLY_INSPECTION_PACKET_COUNT
+                    && track.frame.isPrimary
+                    && (track.frame.isMarkedKeyFrame
+                            || FrameHeaders.parseByteStream(
+                                            track.codec,
+                                            track.framePrefix.duplicate().flip())
+                                    .isKeyFrame())) {
+                listener.markKeyFrame();
+            }
         }
     }
 
@@ -171,6 +195,9 @@ final class KeyFrameFinder {
                             frame.offset,
                             "the video with PID %d has a key frame without parameter sets, so it cannot be decoded; use ffmpeg's -bsf:v dump_extra"
                                     .formatted(pid)));
+        }
+        if (isKeyFrame && frame.isPrimary) {
+            listener.markKeyFrame();
         }
         if (isKeyFrame && frame.isPrimary && !frame.tablePackets.isEmpty()) {
             boolean needsCopy = !ownParameterSets.keySet().containsAll(track.parameterSetsByType.keySet());
@@ -222,6 +249,7 @@ final class KeyFrameFinder {
                     || (frameCountWithoutVideo >= MAX_AWAITED_FRAME_COUNT && listener.isAwaitingKeyFrame());
         }
         track.framePrefix.clear();
+        track.framePacketCount = 0;
         track.frame = new Frame(
                 stream.getUnitOffset(),
                 isPrimary,

@@ -122,6 +122,33 @@ record TransportPacket(ByteBuffer bytes, int startIndex) {
         return (time - previousTime) << (Long.SIZE - TIME_BITS) >> (Long.SIZE - TIME_BITS);
     }
 
+    void setContinuityCounter(int counter) {
+        bytes.put(startIndex + 3, (byte) ((getUnsignedByte(3) & ~COUNTER_MASK) | (counter & COUNTER_MASK)));
+    }
+
+    /** Adds {@code ticks} to the program clock reference, and to the times of the PES packet that starts here. */
+    void shiftTimes(long ticks) {
+        if (getPayloadIndex() >= HEADER_BYTES + 2 + PCR_BYTES && (getUnsignedByte(HEADER_BYTES + 1) & PCR_FLAG) != 0) {
+            // The base of the clock is in the top 33 bits.
+            int index = startIndex + HEADER_BYTES + 2;
+            bytes.putLong(index, bytes.getLong(index) + (ticks << (Long.SIZE - TIME_BITS)));
+        }
+        long presentationTime = getPresentationTime();
+        if (presentationTime >= 0) {
+            ByteBuffer payload = getPayload();
+            if ((payload.get(PES_TIMES_INDEX - 2) & 0x40) != 0) {
+                writeTime(payload, PES_TIMES_INDEX + TIME_BYTES, getDecodingTime() + ticks);
+            }
+            writeTime(payload, PES_TIMES_INDEX, presentationTime + ticks);
+        }
+    }
+
+    private static void writeTime(ByteBuffer payload, int index, long time) {
+        payload.put(index, (byte) ((payload.get(index) & 0xF1) | (time >>> 29 & 0x0E)))
+                .putShort(index + 1, (short) (time >>> 14 | 1))
+                .putShort(index + 3, (short) (time << 1 | 1));
+    }
+
     private long readTime(boolean isDecodingTime) {
         if (!startsPesPacket() || isScrambled() || getPayloadBytes() < PES_TIMES_INDEX + 2 * TIME_BYTES) {
             return -1;

@@ -8,7 +8,7 @@ import java.util.Set;
 
 /** Receives the structure of an input from its parsers. Offsets at or below {@link #getBoundary} have no effect. */
 public interface ParserListener {
-    /** Without key frames, a parser keeps no header and inspects no frame, so it needs less memory and time. */
+    /** Without key frames, a parser keeps no header and reports no entry point, so it needs less memory and time. */
     boolean needsKeyFrames();
 
     /** Returns the size above which a header is skipped instead of parsed. A gateway scans thousands of streams. */
@@ -50,6 +50,12 @@ public interface ParserListener {
     default boolean isAwaitingKeyFrame() {
         return false;
     }
+
+    /** See {@link io.leasefs.media.time.CaptureTimer#startFrame}. Also reported without {@link #needsKeyFrames}. */
+    default void startPrimaryFrame(long offset, long bufferedMillis, boolean isTimestampJump) {}
+
+    /** The last {@link #startPrimaryFrame} has a key frame. Also reported without {@link #needsKeyFrames}, and early in a large frame. */
+    default void markKeyFrame() {}
 
     default void addReplacement(Replacement replacement) {}
 

@@ -54,6 +54,8 @@ public final class AccessPolicy {
             case LIST_CHUNKS -> List.of(getChunkListAccess(request.getListChunks()));
             case LIST_REFUSED_CREATIONS ->
                 List.of(new ToPath(RECORD, request.getListRefusedCreations().getDirectoryPath()));
+            case LIST_FOOTAGE ->
+                List.of(new ToPath(READ, request.getListFootage().getPath()));
             case LIST_TRASH -> List.of(new ToPath(READ, request.getListTrash().getPath()));
             case INGEST_HEARTBEAT -> List.of(new ToPath(INGEST, "/"));
             case LIST_FEEDS -> List.of(new ToPath(READ, request.getListFeeds().getPath()));

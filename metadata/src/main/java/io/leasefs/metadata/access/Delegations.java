@@ -9,6 +9,7 @@ import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.namespace.TokenTable;
 import io.leasefs.metadata.namespace.TokenTable.TokenEntry;
+import io.leasefs.protocol.ClusterVersions;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.security.ClusterSecrets;
@@ -74,6 +75,14 @@ final class Delegations {
                 .setPath(path.toString())
                 .setPathNameCount(path.names().size())
                 .setExpiryMillis(wallClock.getAsLong() + request.getValidityMillis());
+        if (request.hasFootageLimit()) {
+            // A gateway of an earlier release would ignore the limit.
+            if (state.getClusterVersion() < ClusterVersions.VERSION_1) {
+                throw LeaseFsException.create(
+                        ErrorCode.INVALID_ARGUMENT, "a link with a time range needs 'admin finalize-upgrade'");
+            }
+            link.setFootageLimit(request.getFootageLimit());
+        }
         return LINK_ENCODING.encode(link.setSignature(computeSignature(state, token, link.build()))
                 .clearPath()
                 .build()
@@ -95,7 +104,18 @@ final class Delegations {
         TokenEntry token =
                 verifySignature(state, link.toBuilder().setPath(linkPath).build(), false);
         checkExpiry(link.getExpiryMillis());
-        return createAccess(state, token, path, ReadDelegation.Scope.TREE).build();
+        RedeemedAccess.Builder access = createAccess(state, token, path, ReadDelegation.Scope.TREE);
+        if (link.hasFootageLimit()) {
+            if (!MessageDigest.isEqual(
+                    ClusterSecrets.deriveGatewaySecret(secrets.rootTokenHash()).toByteArray(),
+                    request.getGatewaySecret().toByteArray())) {
+                throw LeaseFsException.create(
+                        ErrorCode.PERMISSION_DENIED,
+                        "permission denied: a link with a time range works only at a gateway");
+            }
+            access.setFootageLimit(link.getFootageLimit());
+        }
+        return access.build();
     }
 
     S3Credentials createS3Credentials(MetadataState state, TokenEntry token) {
@@ -173,6 +193,8 @@ final class Delegations {
             path = FilePath.parse(request.getStatPath());
         } else if (request.hasList() && scope != ReadDelegation.Scope.FILE) {
             path = FilePath.parse(request.getList().getPath());
+        } else if (request.hasListFootage() && scope == ReadDelegation.Scope.TREE) {
+            path = FilePath.parse(request.getListFootage().getPath());
         } else if ((request.hasListChunks() || request.hasReportBadReplica())
                 && (scope != ReadDelegation.Scope.LISTING
                         || request.getListChunks().getIsStatusOnly())) {

@@ -11,11 +11,13 @@ import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.FinishRecovery;
 import io.leasefs.metadata.wire.SkipChunks;
+import io.leasefs.protocol.CaptureRuns;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.AddChunk;
 import io.leasefs.protocol.wire.AddChunks;
+import io.leasefs.protocol.wire.CaptureRun;
 import io.leasefs.protocol.wire.ChunkSeal;
 import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.DeletionCause;
@@ -181,7 +183,8 @@ public final class FileEditor {
                 growingFiles.advanceModificationTime(file, timeMillis),
                 Math.max(file.flushPoint(), request.getFlushPoint()),
                 extents,
-                getLease(file).withOpenChunks(ImmutableList.copyOf(openChunks))));
+                getLease(file).withOpenChunks(ImmutableList.copyOf(openChunks)),
+                getCaptureRuns(request)));
     }
 
     void closeFile(long sessionId, SealChunks request, long timeMillis) throws LeaseFsException {
@@ -195,7 +198,7 @@ public final class FileEditor {
                 length,
                 extents.getLength(),
                 file.flushPoint());
-        FileInode closedFile = createClosedFile(file, extents, length, timeMillis)
+        FileInode closedFile = createClosedFile(file, extents, length, timeMillis, getCaptureRuns(request))
                 .withUpload(file.upload() == null ? null : UploadEditor.COMPLETE);
         CreateFile publication = getLease(file).publication();
         if (publication == null) {
@@ -367,12 +370,41 @@ public final class FileEditor {
         namespace.putFile(request.getIsEndUnproven() ? closedFile.withUnprovenEnd() : closedFile);
     }
 
+    /** Closes a file without its writer, which has not summarized the capture times after the logged flush point. */
     FileInode createClosedFile(FileInode file, SealedExtents extents, long length, long timeMillis) {
+        List<CaptureRun> runs = namespace.getLogFormatVersion() >= LogFormat.VERSION_8 && length > file.flushPoint()
+                ? List.of(CaptureRuns.createUnreadRun(file.listCaptureRuns(), file.flushPoint(), length, timeMillis))
+                : List.of();
+        return createClosedFile(file, extents, length, timeMillis, runs);
+    }
+
+    private static List<CaptureRun> getCaptureRuns(SealChunks request) throws LeaseFsException {
+        long endOffset = 0;
+        for (CaptureRun run : request.getCaptureRunsList()) {
+            checkEdit(
+                    run.getStartOffset() >= endOffset
+                            && run.getEndOffset() > run.getStartOffset()
+                            && run.getStartMillis() >= 0
+                            && run.getEndMillis() >= run.getStartMillis(),
+                    "the capture run at offset %d is empty, out of order or has invalid times",
+                    run.getStartOffset());
+            endOffset = run.getEndOffset();
+        }
+        checkEdit(
+                request.getCaptureRunsCount() <= CaptureRuns.MAX_LOGGED_RUN_COUNT,
+                "an edit has at most %d capture_runs",
+                CaptureRuns.MAX_LOGGED_RUN_COUNT);
+        return request.getCaptureRunsList();
+    }
+
+    private FileInode createClosedFile(
+            FileInode file, SealedExtents extents, long length, long timeMillis, List<CaptureRun> runs) {
         return file.withContent(
                         growingFiles.advanceModificationTime(file, timeMillis),
                         length,
                         extents.truncateTo(length),
-                        null)
+                        null,
+                        runs)
                 .withChangeTime(Math.max(file.changeTimeMillis(), namespace.getChangeClockMillis()))
                 .withRetentionStart(namespace.getExpiryClockMillis());
     }

@@ -1,9 +1,11 @@
 package io.leasefs.metadata.namespace;
 
+import com.google.protobuf.ByteString;
 import io.leasefs.metadata.wire.SalvageRecord;
 import io.leasefs.metadata.wire.UploadRecord;
 import io.leasefs.protocol.ChunkVersion;
 import io.leasefs.protocol.wire.AddChunk;
+import io.leasefs.protocol.wire.CaptureRun;
 import io.leasefs.protocol.wire.CreateFile;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param lease null if the file is closed
  * @param upload null unless the file was created as resumable and has not been taken over
  * @param isEndUnproven a recovery has closed the file without a proof of its length. An append keeps the mark.
+ * @param packedCaptureRun with {@code encodedCaptureRuns}, the fields of a {@link CaptureSummary}
  */
 public record FileInode(
         long id,
@@ -34,7 +37,9 @@ public record FileInode(
         SealedExtents extents,
         @Nullable Lease lease,
         @Nullable UploadRecord upload,
-        boolean isEndUnproven)
+        boolean isEndUnproven,
+        long packedCaptureRun,
+        ByteString encodedCaptureRuns)
         implements Inode {
 
     /** Creates a file that has not had a name yet. */
@@ -63,7 +68,9 @@ public record FileInode(
                 extents,
                 lease,
                 upload,
-                false);
+                false,
+                0,
+                ByteString.EMPTY);
     }
 
     /** Returns whether a writer holds the lease or the file is in recovery. */
@@ -143,7 +150,9 @@ public record FileInode(
                 extents,
                 lease,
                 upload,
-                isEndUnproven);
+                isEndUnproven,
+                packedCaptureRun,
+                encodedCaptureRuns);
     }
 
     FileInode withChangeTime(long timeMillis) {
@@ -160,7 +169,9 @@ public record FileInode(
                 extents,
                 lease,
                 upload,
-                isEndUnproven);
+                isEndUnproven,
+                packedCaptureRun,
+                encodedCaptureRuns);
     }
 
     FileInode withLease(long epoch, int chunkCount, @Nullable Lease lease) {
@@ -177,7 +188,9 @@ public record FileInode(
                 extents,
                 lease,
                 upload,
-                isEndUnproven);
+                isEndUnproven,
+                packedCaptureRun,
+                encodedCaptureRuns);
     }
 
     FileInode withUpload(@Nullable UploadRecord upload) {
@@ -194,7 +207,9 @@ public record FileInode(
                 extents,
                 lease,
                 upload,
-                isEndUnproven);
+                isEndUnproven,
+                packedCaptureRun,
+                encodedCaptureRuns);
     }
 
     FileInode withRetentionStart(long clockMillis) {
@@ -211,7 +226,9 @@ public record FileInode(
                 extents,
                 lease,
                 upload,
-                isEndUnproven);
+                isEndUnproven,
+                packedCaptureRun,
+                encodedCaptureRuns);
     }
 
     FileInode withUnprovenEnd() {
@@ -228,10 +245,27 @@ public record FileInode(
                 extents,
                 lease,
                 upload,
-                true);
+                true,
+                packedCaptureRun,
+                encodedCaptureRuns);
+    }
+
+    List<CaptureRun> listCaptureRuns() {
+        return new CaptureSummary(packedCaptureRun, encodedCaptureRuns).listRuns(flushPoint);
     }
 
     FileInode withContent(long timeMillis, long flushPoint, SealedExtents extents, @Nullable Lease lease) {
+        return withContent(timeMillis, flushPoint, extents, lease, List.of());
+    }
+
+    /** {@code newRuns} replace the capture runs from the start of the first one on. */
+    FileInode withContent(
+            long timeMillis, long flushPoint, SealedExtents extents, @Nullable Lease lease, List<CaptureRun> newRuns) {
+        List<CaptureRun> runs = listCaptureRuns();
+        runs.removeIf(run ->
+                !newRuns.isEmpty() && run.getEndOffset() > newRuns.getFirst().getStartOffset());
+        runs.addAll(newRuns);
+        CaptureSummary summary = CaptureSummary.fromRuns(runs, flushPoint);
         return new FileInode(
                 id,
                 parentId,
@@ -245,6 +279,8 @@ public record FileInode(
                 extents,
                 lease,
                 upload,
-                isEndUnproven);
+                isEndUnproven,
+                summary.packedRun(),
+                summary.encodedRuns());
     }
 }

@@ -25,6 +25,8 @@ final class InodeCodec {
                     .setRetentionStartMillis(file.retentionStartMillis())
                     .setFlushPoint(file.flushPoint())
                     .setIsEndUnproven(file.isEndUnproven())
+                    .setPackedCaptureRun(file.packedCaptureRun())
+                    .setEncodedCaptureRuns(file.encodedCaptureRuns())
                     .setChunkCount(file.chunkCount());
             file.extents().encodeInto(fileRecord);
             if (file.lease() != null) {
@@ -82,7 +84,9 @@ final class InodeCodec {
                 SealedExtents.decodeFrom(file),
                 file.hasLease() ? decodeLease(file.getLease()) : null,
                 file.hasUpload() ? UploadEditor.internRecord(file.getUpload()) : null,
-                file.getIsEndUnproven());
+                file.getIsEndUnproven(),
+                file.getPackedCaptureRun(),
+                file.getEncodedCaptureRuns());
     }
 
     private static LeaseRecord encodeLease(Lease lease) {

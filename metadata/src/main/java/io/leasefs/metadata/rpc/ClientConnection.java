@@ -70,7 +70,11 @@ public final class ClientConnection implements ConnectionListener<MetadataReques
         Failure sizeFailure = Protocols.findSizeFailure(request);
         if (sizeFailure != null) {
             sendResponse(callId, Responses.wrapFailure(sizeFailure));
-        } else if (request.hasList() || request.hasListChunks() || request.hasListTrash() || request.hasGetStatus()) {
+        } else if (request.hasList()
+                || request.hasListFootage()
+                || request.hasListChunks()
+                || request.hasListTrash()
+                || request.hasGetStatus()) {
             queuedPageCalls.add(request);
             startPageCalls();
         } else {

@@ -9,6 +9,7 @@ import io.leasefs.metadata.lifecycle.LifecycleManager;
 import io.leasefs.metadata.log.EditBatcher;
 import io.leasefs.metadata.log.ReadBatcher;
 import io.leasefs.metadata.log.Responses;
+import io.leasefs.metadata.namespace.FootagePages;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.storage.StorageLeader;
 import io.leasefs.metadata.storage.StorageManager;
@@ -112,6 +113,10 @@ final class RequestHandler {
                         caller,
                         response ->
                                 response.setNextNameIndex(reader.findNextNameIndex(request.getFindNextNameIndex())));
+            case LIST_FOOTAGE ->
+                answerRead(
+                        caller,
+                        response -> response.setFootagePage(FootagePages.buildPage(state, request.getListFootage())));
             case LIST_CHUNKS ->
                 answerRead(caller, response -> response.setChunkList(reader.listChunks(request.getListChunks())));
             case LIST_TRASH ->

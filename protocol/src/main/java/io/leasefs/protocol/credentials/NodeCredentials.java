@@ -153,6 +153,10 @@ public final class NodeCredentials {
         return hash.equals(monitoringTokenHash) || hash.equals(rootTokenHash);
     }
 
+    public ByteString deriveGatewaySecret() {
+        return ClusterSecrets.deriveGatewaySecret(rootTokenHash);
+    }
+
     /** Returns a secret that all nodes share, gateways included. */
     public ByteString deriveHeartbeatSecret() {
         return deriveSecret(rootTokenHash, "heartbeat");

@@ -9,7 +9,9 @@ import io.leasefs.media.scan.Replacement;
 import io.leasefs.media.scan.ScanEvent;
 import io.leasefs.media.scan.ScanPosition;
 import io.leasefs.media.scan.Span;
+import io.leasefs.media.time.CaptureTimer;
 import io.leasefs.recorder.split.FilePlanner.Content;
+import io.leasefs.recorder.spool.Arrival;
 import io.leasefs.recorder.spool.Spool;
 import io.leasefs.recorder.wire.Checkpoint;
 import java.io.IOException;
@@ -38,6 +40,7 @@ final class InputScan {
     private final FlushSchedule schedule;
     private final FilePlanner planner;
     private final ArrayDeque<ScanEvent> events = new ArrayDeque<>();
+    private final CaptureTimer timer = new CaptureTimer();
     private MediaScanner scanner;
     private boolean isRaw;
     private boolean hasContainer;
@@ -64,6 +67,10 @@ final class InputScan {
 
     FilePlanner getPlanner() {
         return planner;
+    }
+
+    CaptureTimer getTimer() {
+        return timer;
     }
 
     ContainerFormat getFormat() {
@@ -94,7 +101,11 @@ final class InputScan {
             return;
         }
         long endOffset = gap == null ? spool.getEndOffset() : gap.startOffset();
-        if (settings.names().isSeries()) {
+        Arrival arrival = isRaw ? null : spool.findStoredArrival(offset);
+        if (arrival != null) {
+            timer.addArrival(offset, arrival.timeMillis());
+            endOffset = Math.min(endOffset, arrival.endOffset());
+        } else if (settings.names().isSeries()) {
             // A span of text must not cover two periods.
             endOffset = Math.min(endOffset, spool.getArrival(offset).endOffset());
         }
@@ -162,7 +173,7 @@ final class InputScan {
         InputFormat statedFormat = settings.format() == InputFormat.RAW ? InputFormat.AUTO : settings.format();
         return isRaw
                 ? new MediaScanner(InputFormat.RAW, ScanPosition.createStart(position.offset()), events::add)
-                : new MediaScanner(statedFormat, position, events::add);
+                : new MediaScanner(statedFormat, position, events::add, timer);
     }
 
     private Checkpoint createCheckpoint() {

@@ -1,6 +1,8 @@
 package io.leasefs.recorder.split;
 
 import io.leasefs.media.scan.ContainerFormat;
+import io.leasefs.media.time.CaptureTimer;
+import io.leasefs.media.time.TimeMark;
 import io.leasefs.protocol.config.Units;
 import io.leasefs.recorder.runtime.Notice;
 import io.leasefs.recorder.runtime.RecorderLoop;
@@ -11,6 +13,8 @@ import io.leasefs.recorder.spool.SpoolSpace.Level;
 import io.leasefs.recorder.wire.Checkpoint;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -209,7 +213,35 @@ public final class StreamSplitter {
 
     /** Records that the cluster has the first file up to {@code target}, and returns whether that completes the file. */
     public boolean acknowledgeTarget(FlushTarget target) {
+        scan.getTimer()
+                .discardMarksBefore(
+                        Math.min(target.offset(), target.checkpoint().getOffset()));
         return scan.getPlanner().acknowledgeTarget(target);
+    }
+
+    /** Returns the capture time of the header of {@code file}, or null if it has no header or no time. */
+    public @Nullable TimeMark findHeaderMark(PlannedFile file) {
+        return file.getHeader().isEmpty() ? null : scan.getTimer().findStartMark(file.getStartOffset());
+    }
+
+    /** Returns the capture times of the input that a flush of {@code file} at {@code target} adds, in offset order. */
+    public List<TimeMark> listMarks(PlannedFile file, FlushTarget target) {
+        long startOffset = file.getAcknowledgedOffset();
+        TimeMark endMark = scan.getTimer().findEndMark(target.offset());
+        if (file.isUnparsed() || endMark == null || startOffset >= target.offset()) {
+            return List.of();
+        }
+        var marks = new ArrayList<>(scan.getTimer().listMarks(startOffset, endMark.offset()));
+        if (startOffset == file.getStartOffset()
+                && !file.getHeader().isEmpty()
+                && !marks.isEmpty()
+                && marks.getFirst().isKeyFrame()
+                && marks.getFirst().offset() - startOffset <= CaptureTimer.MAX_TABLE_BYTES) {
+            // The header has that mark.
+            marks.removeFirst();
+        }
+        marks.add(endMark);
+        return marks;
     }
 
     /**

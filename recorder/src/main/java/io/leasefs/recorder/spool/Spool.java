@@ -157,6 +157,11 @@ public final class Spool {
                 nextOffset == null ? log.getEndOffset() : nextOffset);
     }
 
+    /** Returns null if no time is stored for the byte at {@code offset}, or that time is damaged. */
+    public @Nullable Arrival findStoredArrival(long offset) throws IOException {
+        return log.findArrival(offset);
+    }
+
     /** Reads at least one byte from {@code offset} on into {@code target}, without verifying it. */
     public void readBytes(long offset, ByteBuffer target) throws IOException {
         log.readBytes(offset, target);

@@ -1,6 +1,8 @@
 package io.leasefs.recorder.upload;
 
+import io.leasefs.client.recording.CaptureTimes;
 import io.leasefs.client.runtime.Failures;
+import io.leasefs.media.time.TimeMark;
 import io.leasefs.protocol.error.ErrorMessages;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ErrorCode;
@@ -15,6 +17,8 @@ import io.leasefs.recorder.wire.OpenFileRecord;
 import io.leasefs.recorder.wire.UploadProgress;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -67,6 +71,7 @@ public final class Uploader {
     private @Nullable LeaseFsException failure;
     private @Nullable OpenFile openFile;
     private @Nullable FlushTarget target;
+    private Deque<TimeMark> uncopiedMarks = new ArrayDeque<>();
     private long copiedOffset;
     private long lastProgressMillis;
 
@@ -234,6 +239,10 @@ public final class Uploader {
             splitter.getMonitor().recordAppend();
         }
         loop.reportNotice(Notice.Kind.FILE_STARTED, "recording " + getOpenFile().path());
+        TimeMark mark = splitter.findHeaderMark(getFirstFile());
+        if (mark != null) {
+            getOpenFile().writer().startPacket(CaptureTimes.convertMark(mark));
+        }
         awaitResult(
                 getOpenFile().writer().write(getFirstFile().getHeader().asReadOnlyByteBuffer()),
                 _ -> state = State.IN_FILE);
@@ -257,6 +266,7 @@ public final class Uploader {
         if (target != null) {
             splitter.recordFlushStart();
             copiedOffset = file.getAcknowledgedOffset();
+            uncopiedMarks = new ArrayDeque<>(splitter.listMarks(file, target));
             state = State.COPYING;
         }
         return target != null;
@@ -266,7 +276,14 @@ public final class Uploader {
         FlushTarget flushTarget = Objects.requireNonNull(target);
         PlannedFile file = getFirstFile();
         if (copiedOffset < flushTarget.offset()) {
-            ByteBuffer bytes = spool.readVerifiedBytes(copiedOffset, flushTarget.offset());
+            if (!uncopiedMarks.isEmpty() && uncopiedMarks.element().offset() == copiedOffset) {
+                getOpenFile().writer().startPacket(CaptureTimes.convertMark(uncopiedMarks.remove()));
+            }
+            ByteBuffer bytes = spool.readVerifiedBytes(
+                    copiedOffset,
+                    uncopiedMarks.isEmpty()
+                            ? flushTarget.offset()
+                            : uncopiedMarks.element().offset());
             file.replaceBytes(copiedOffset, bytes);
             copiedOffset += bytes.remaining();
             awaitResult(getOpenFile().writer().write(bytes), _ -> {});

@@ -47,6 +47,7 @@ public final class EmbeddedCluster implements AutoCloseable {
     private final List<MetadataNode> metadataServers = new ArrayList<>();
     private final List<ChunkServerNode> chunkServers = new ArrayList<>();
     private final boolean hasTls;
+    private final MetadataSettings settings;
 
     public EmbeddedCluster(boolean hasTls) throws Exception {
         this(hasTls, 1);
@@ -54,6 +55,11 @@ public final class EmbeddedCluster implements AutoCloseable {
 
     /** Starts the servers. Clients retry until a metadata server leads and the chunk servers have registered. */
     public EmbeddedCluster(boolean hasTls, int metadataServerCount) throws Exception {
+        this(hasTls, metadataServerCount, SETTINGS);
+    }
+
+    public EmbeddedCluster(boolean hasTls, int metadataServerCount, MetadataSettings settings) throws Exception {
+        this.settings = settings;
         this.hasTls = hasTls;
         writeCredentials();
         for (int index = 0; index < metadataServerCount; index++) {
@@ -136,7 +142,7 @@ public final class EmbeddedCluster implements AutoCloseable {
                 address,
                 List.copyOf(metadataAddresses),
                 directory.resolve("metadata-" + (index + 1)),
-                SETTINGS);
+                settings);
         MetadataNode.formatStorage(config);
         return MetadataNode.start(config, new ListenerConfig(address, loadCredentials(NodeRole.METADATA_SERVER)));
     }

@@ -1,0 +1,110 @@
+package io.leasefs.client;
+
+import com.google.protobuf.ByteString;
+import io.leasefs.client.read.AsyncReader;
+import io.leasefs.client.runtime.ClientLoop;
+import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.CreateReadLink;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.FootageFile;
+import io.leasefs.protocol.wire.FootageLimit;
+import io.leasefs.protocol.wire.FootagePage;
+import io.leasefs.protocol.wire.ListFootage;
+import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.protocol.wire.ReadDelegation;
+import io.leasefs.protocol.wire.RedeemReadLink;
+import io.leasefs.protocol.wire.RedeemedAccess;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The operations behind {@link io.leasefs.client.playback.Footage}, which addresses files by id. */
+public final class FootageClient {
+    private final AsyncClient client;
+
+    public FootageClient(LeaseFsClient client) {
+        this.client = client.getAsyncClient();
+    }
+
+    public static <T> T waitForResult(CompletableFuture<T> future) throws IOException {
+        return BlockingCalls.waitForResult(future);
+    }
+
+    public InstantSource getClock() {
+        return () ->
+                Instant.ofEpochMilli(client.getMetadataLoop().getEventLoop().getWallClockMillis());
+    }
+
+    /** Blocks for {@code delay}, unless the thread is interrupted or the client is closed. */
+    public void waitForDelay(Duration delay) throws IOException {
+        ClientLoop loop = client.getMetadataLoop();
+        waitForResult(loop.<Boolean>submit(result -> {
+            ClientLoop.Operation operation = result::completeExceptionally;
+            loop.addOperation(operation);
+            loop.getEventLoop().schedule(delay.toNanos(), () -> {
+                loop.removeOperation(operation);
+                result.complete(true);
+            });
+        }));
+    }
+
+    /** Returns the files at or below {@code path} that can have footage between the two times. */
+    public List<FootageFile> listFiles(FilePath path, long fromMillis, long toMillis) throws IOException {
+        var files = new ArrayList<FootageFile>();
+        ListFootage.Builder request = ListFootage.newBuilder()
+                .setPath(path.toString())
+                .setFromMillis(fromMillis)
+                .setToMillis(toMillis);
+        do {
+            FootagePage page = waitForResult(client.getMetadata()
+                            .callLeader(MetadataRequest.newBuilder().setListFootage(request)))
+                    .getFootagePage();
+            files.addAll(page.getFilesList());
+            request.clearStartAfterNames().addAllStartAfterNames(page.getNextStartAfterNamesList());
+        } while (request.getStartAfterNamesCount() > 0);
+        return files;
+    }
+
+    /** Like {@link LeaseFsClient#createReadLink}, for the footage within {@code limit}. */
+    public String createReadLink(FilePath path, Duration validity, FootageLimit limit) throws IOException {
+        CreateReadLink.Builder request = CreateReadLink.newBuilder()
+                .setPath(path.toString())
+                .setValidityMillis(validity.toMillis())
+                .setFootageLimit(limit);
+        String link = waitForResult(client.getMetadata()
+                        .callLeader(MetadataRequest.newBuilder().setCreateReadLink(request)))
+                .getReadLink();
+        if (!ReadDelegation.parseFrom(Base64.getUrlDecoder().decode(link)).hasFootageLimit()) {
+            throw LeaseFsException.create(
+                    ErrorCode.INVALID_ARGUMENT, "the leader's release cannot limit a link to a time range");
+        }
+        return link;
+    }
+
+    /** Like {@link LeaseFsClient#redeemReadLink}. The caller must enforce the result's limit. */
+    public RedeemedAccess redeemReadLink(String link, FilePath path, ByteString gatewaySecret) throws IOException {
+        RedeemReadLink.Builder request = RedeemReadLink.newBuilder()
+                .setLink(link)
+                .setGatewaySecret(gatewaySecret)
+                .setPath(path.toString());
+        return waitForResult(client.getMetadata()
+                        .callLeader(MetadataRequest.newBuilder().setRedeemReadLink(request)))
+                .getRedeemedAccess();
+    }
+
+    /** The reader may know only a lower bound of an open file's length. */
+    public CompletableFuture<AsyncReader> openReader(long fileId) {
+        return client.pickReaderGroup().openReader(fileId);
+    }
+
+    /** Closing the stream closes {@code reader}. */
+    public static LeaseFsInputStream openStream(AsyncReader reader) {
+        return new LeaseFsInputStream(reader, true);
+    }
+}

@@ -1,0 +1,156 @@
+package io.leasefs.client.playback;
+
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
+import io.leasefs.client.playback.Recording.ChunkMarks;
+import io.leasefs.protocol.CaptureMark;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a time in a run. Times rise with offsets, so it interpolates between the known marks. Each round reads the indexes of up to four
+ * chunks at once, which are on different disks, and costs about one seek.
+ */
+final class MarkSearch {
+    /** The two outer probes of a round are this fraction of the remaining range from the interpolated one. */
+    private static final int BRACKET_DIVISOR = 24;
+
+    private MarkSearch() {}
+
+    /** Returns the last key frame at or before {@code timeMillis} if that is not before {@code minMillis}, or else the next one. */
+    static CompletableFuture<Cut> findStart(Run run, long timeMillis, long minMillis) {
+        if (run.isEstimated()) {
+            return Estimates.findStart(run, timeMillis);
+        }
+        Function<CaptureMark, @Nullable Cut> keyFrames = mark -> mark.time().isKeyFrame() ? Cut.fromMark(mark) : null;
+        return findFirstOffsetAfter(run, timeMillis)
+                .thenCompose(offset -> findCut(run, offset, false, keyFrames)
+                        .thenCompose(
+                                before -> before.isPresent() && before.get().timeMillis() >= minMillis
+                                        ? CompletableFuture.completedFuture(before.get())
+                                        : findCut(run, offset, true, keyFrames)
+                                                .thenApply(after -> after.orElse(run.getEnd()))));
+    }
+
+    /** Returns the first cut at or after {@code timeMillis} if that is not after {@code maxMillis}, or else the previous one. */
+    static CompletableFuture<Cut> findEnd(Run run, long timeMillis, long maxMillis) {
+        if (timeMillis >= run.endMillis()) {
+            return CompletableFuture.completedFuture(run.getEnd());
+        }
+        if (run.isEstimated()) {
+            return Estimates.findEnd(run, timeMillis);
+        }
+        return findFirstOffsetAfter(run, timeMillis - 1)
+                .thenCompose(offset -> findCut(run, offset, true, Cut::fromMark)
+                        .thenApply(after -> after.orElse(run.getEnd()))
+                        .thenCompose(after -> after.timeMillis() <= maxMillis
+                                ? CompletableFuture.completedFuture(after)
+                                : findCut(run, offset, false, Cut::fromMark)
+                                        .thenApply(before -> before.orElse(run.getStart()))));
+    }
+
+    /** Returns an offset in {@code [low.offset, high.offset)}. */
+    static long interpolateOffset(Cut low, Cut high, long timeMillis) {
+        double fraction = (double) (timeMillis - low.timeMillis()) / Math.max(1, high.timeMillis() - low.timeMillis());
+        return Longs.constrainToRange(
+                low.offset() + (long) (fraction * (high.offset() - low.offset())), low.offset(), high.offset() - 1);
+    }
+
+    /** Returns an offset that divides the marks up to {@code timeMillis} from the later ones. */
+    private static CompletableFuture<Long> findFirstOffsetAfter(Run run, long timeMillis) {
+        return timeMillis < run.startMillis() || timeMillis >= run.endMillis()
+                ? CompletableFuture.completedFuture(
+                        timeMillis < run.startMillis() ? run.startOffset() : run.endOffset())
+                : narrowRange(run, timeMillis, run.getStart(), run.getEnd(), 0);
+    }
+
+    /** The marks below {@code low} are not after {@code timeMillis}, and those from {@code high} on are. */
+    private static CompletableFuture<Long> narrowRange(Run run, long timeMillis, Cut low, Cut high, int roundCount) {
+        if (low.offset() >= high.offset()) {
+            return CompletableFuture.completedFuture(low.offset());
+        }
+        long offset = interpolateOffset(low, high, timeMillis);
+        long rangeBytes = high.offset() - low.offset();
+        CompletableFuture<ChunkMarks> guess = readNextMarks(run, offset, offset, high.offset());
+        List<CompletableFuture<ChunkMarks>> probes = LongStream.of(
+                        offset - rangeBytes / BRACKET_DIVISOR,
+                        offset + rangeBytes / BRACKET_DIVISOR,
+                        roundCount == 0 ? -1 : low.offset() + rangeBytes / 2)
+                .filter(probe -> probe >= low.offset() && probe < high.offset())
+                .mapToObj(probe -> readNextMarks(run, probe, probe, high.offset()))
+                .collect(Collectors.toCollection(ArrayList::new));
+        probes.add(0, guess);
+        return applyProbes(run, timeMillis, low, high, probes, roundCount);
+    }
+
+    /** Waits for a probe only while the earlier ones have not found the time. */
+    private static CompletableFuture<Long> applyProbes(
+            Run run, long timeMillis, Cut low, Cut high, List<CompletableFuture<ChunkMarks>> probes, int roundCount) {
+        if (probes.isEmpty() || low.offset() >= high.offset()) {
+            return narrowRange(run, timeMillis, low, high, roundCount + 1);
+        }
+        return probes.get(0).thenCompose(chunk -> {
+            Cut nextLow = low;
+            Cut nextHigh = high;
+            List<CaptureMark> marks = chunk.marks();
+            int laterIndex = (int) marks.stream()
+                    .takeWhile(mark -> mark.getEpochMillis() <= timeMillis)
+                    .count();
+            long divisionOffset = laterIndex == 0
+                    ? chunk.startOffset()
+                    : laterIndex == marks.size()
+                            ? chunk.endOffset()
+                            : marks.get(laterIndex).offset();
+            if (laterIndex > 0 && divisionOffset > low.offset()) {
+                nextLow = new Cut(divisionOffset, marks.get(laterIndex - 1).getEpochMillis());
+            }
+            if ((marks.isEmpty() || laterIndex < marks.size()) && divisionOffset < high.offset()) {
+                nextHigh = new Cut(
+                        divisionOffset,
+                        marks.isEmpty()
+                                ? high.timeMillis()
+                                : marks.get(laterIndex).getEpochMillis());
+            }
+            return applyProbes(run, timeMillis, nextLow, nextHigh, probes.subList(1, probes.size()), roundCount);
+        });
+    }
+
+    /** Returns the marks of the first chunk from {@code offset} on that has any, and none if there is none below {@code endOffset}. */
+    private static CompletableFuture<ChunkMarks> readNextMarks(Run run, long offset, long startOffset, long endOffset) {
+        return run.file()
+                .readChunkMarks(offset, run.startOffset(), run.endOffset())
+                .thenCompose(chunk -> {
+                    long firstOffset = Math.min(startOffset, chunk.startOffset());
+                    return chunk.marks().isEmpty() && chunk.endOffset() < endOffset
+                            ? readNextMarks(run, chunk.endOffset(), firstOffset, endOffset)
+                            : CompletableFuture.completedFuture(
+                                    new ChunkMarks(firstOffset, chunk.endOffset(), chunk.marks()));
+                });
+    }
+
+    /** Returns the cut of the first mark from {@code offset} on, or of the last one below it, that {@code selector} accepts. */
+    private static CompletableFuture<Optional<Cut>> findCut(
+            Run run, long offset, boolean isForward, Function<CaptureMark, @Nullable Cut> selector) {
+        if (isForward ? offset >= run.endOffset() : offset <= run.startOffset()) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        return (isForward
+                        ? run.file().readChunkMarks(offset, offset, run.endOffset())
+                        : run.file().readChunkMarks(offset - 1, run.startOffset(), offset))
+                .thenCompose(chunk -> {
+                    for (CaptureMark mark : isForward ? chunk.marks() : Lists.reverse(chunk.marks())) {
+                        Cut cut = selector.apply(mark);
+                        if (cut != null) {
+                            return CompletableFuture.completedFuture(Optional.of(cut));
+                        }
+                    }
+                    return findCut(run, isForward ? chunk.endOffset() : chunk.startOffset(), isForward, selector);
+                });
+    }
+}

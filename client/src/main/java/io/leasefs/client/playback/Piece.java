@@ -1,0 +1,21 @@
+package io.leasefs.client.playback;
+
+/**
+ * The part of a run that a clip or playlist uses. It is not empty.
+ *
+ * @param isContinuation its frames follow those of the previous piece, so it need not start with a key frame
+ */
+record Piece(Run run, Cut start, Cut end, boolean isContinuation) {
+    Run toRun() {
+        return new Run(
+                run.file(),
+                start.offset(),
+                end.offset(),
+                start.timeMillis(),
+                Math.max(start.timeMillis(), end.timeMillis()),
+                run.isDiscontinuity(),
+                run.isEstimated(),
+                run.isLive() && end.offset() == run.endOffset(),
+                run.clockStepCount());
+    }
+}

@@ -1,0 +1,152 @@
+package io.leasefs.gateway.playback;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Comparators;
+import io.leasefs.client.playback.Footage;
+import io.leasefs.client.playback.Segment;
+import io.leasefs.client.playback.TimeRange;
+import io.leasefs.client.playback.UnplayableFootageException;
+import io.leasefs.http.HttpExchange;
+import io.leasefs.http.HttpStatusException;
+import io.leasefs.http.UrlPaths;
+import io.leasefs.media.scan.ContainerFormat;
+import io.leasefs.protocol.config.Units;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStreamWriter;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+import org.eclipse.jetty.http.HttpStatus;
+
+/**
+ * Answers {@code ?playlist}. A live playlist numbers its segments from the time in its URL, so all gateways agree. Each keeps what it has
+ * sent, so that a reload reads only the newest indexes, and footage that arrives late renumbers nothing.
+ */
+final class PlaylistSender {
+    private static final Duration DEFAULT_WINDOW = Duration.ofSeconds(30);
+    private static final Duration MAX_WINDOW = Duration.ofHours(24);
+
+    /** A playlist with an end in the future ends this long after it, when the last flush has arrived. */
+    private static final Duration END_DELAY = Duration.ofSeconds(15);
+
+    /** A gateway that lacks a playlist counts its dropped segments only if they cover less than this. */
+    private static final Duration MAX_COUNTED_DURATION = Duration.ofHours(1);
+
+    /** Otherwise it assumes this many per millisecond, which is more than there were, so that players skip ahead. */
+    private static final double MAX_SEGMENTS_PER_MILLI = 0.005;
+
+    private static final int MAX_CACHED_SEGMENT_COUNT = 500_000;
+
+    private record LiveKey(String path, TimeRange range, TimeRange limit, Duration window) {}
+
+    private final Cache<LiveKey, Playlist> livePlaylists = CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumWeight(MAX_CACHED_SEGMENT_COUNT)
+            .weigher((LiveKey _, Playlist playlist) -> 10 + playlist.segments().size())
+            .expireAfterAccess(Duration.ofMinutes(10))
+            .build();
+
+    void sendPlaylist(HttpExchange exchange, Footage footage, String path, TimeRange requestedRange, TimeRange limit)
+            throws IOException {
+        Instant now = exchange.getClocks().wallClock().instant();
+        TimeRange range = requestedRange.clampTo(limit);
+        Map<String, String> parameters = exchange.getAllParameters();
+        boolean isLive = parameters.containsKey("window") || range.end().isAfter(now);
+        boolean hasFixedRange = parameters.containsKey("from")
+                && !TimeRange.isRelativeTime(parameters.get("from"))
+                && !TimeRange.isRelativeTime(parameters.getOrDefault("to", ""));
+        Duration window = parseWindow(parameters, requestedRange.hasStart() ? MAX_WINDOW : DEFAULT_WINDOW);
+        if (isLive && !hasFixedRange) {
+            // A reload must name the same times. GStreamer reloads the target only of a permanent redirect, which
+            // nothing may cache.
+            Instant start = parameters.containsKey("from")
+                    ? requestedRange.start()
+                    : now.minus(window).truncatedTo(ChronoUnit.MINUTES);
+            exchange.setHeader(
+                    "Location",
+                    getRelativeUrl(exchange) + "?playlist&from=" + TimeRange.formatTime(start)
+                            + (range.hasEnd() ? "&to=" + TimeRange.formatTime(range.end()) : "") + "&window="
+                            + Units.formatDuration(window));
+            exchange.sendEmptyResponse(HttpStatus.MOVED_PERMANENTLY_301);
+            return;
+        }
+        boolean isEnded = !isLive || now.isAfter(range.end().plus(END_DELAY));
+        Playlist playlist = isLive
+                ? updatePlaylist(footage, new LiveKey(path, range, limit, window), now)
+                : new Playlist(footage.listSegments(range, true), 0, 0);
+        if (playlist.segments().isEmpty()) {
+            throw footage.createNoFootage(range);
+        }
+        ContainerFormat format = playlist.segments().getFirst().format();
+        if (format == ContainerFormat.MATROSKA
+                || playlist.segments().stream().anyMatch(segment -> segment.format() != format)) {
+            throw new UnplayableFootageException(
+                    "an HLS playlist needs only MPEG-TS or only fragmented MP4; use ?clip, or a range with one container");
+        }
+        String baseUrl = getRelativeUrl(exchange).replaceFirst("/$", "");
+        exchange.sendOutput(Playlist.CONTENT_TYPE, output -> {
+            var text = new OutputStreamWriter(new BufferedOutputStream(output, 64 << 10), UTF_8);
+            playlist.writeTo(
+                    text,
+                    filePath -> baseUrl + UrlPaths.encodePath(filePath.substring(path.equals("/") ? 0 : path.length())),
+                    isLive,
+                    isEnded);
+            text.flush();
+        });
+    }
+
+    /** The listing of the recent segments also proves that the caller may read the cached ones. */
+    private Playlist updatePlaylist(Footage footage, LiveKey key, Instant now) throws IOException {
+        Playlist cached = livePlaylists.getIfPresent(key);
+        Instant start = key.range.start();
+        Playlist initial = new Playlist(List.of(), 0, 0);
+        Instant windowStart = Comparators.min(now, key.range.end()).minus(key.window);
+        if (cached != null && !cached.segments().isEmpty()) {
+            // After a backward step of the clock, the new segments are older than the last one.
+            start = Comparators.max(
+                    start,
+                    Comparators.min(
+                            Instant.ofEpochMilli(cached.segments().getLast().startMillis()), now.minus(END_DELAY)));
+        } else if (start.plus(MAX_COUNTED_DURATION).isBefore(windowStart)) {
+            initial = new Playlist(
+                    List.of(), (long) (Duration.between(start, windowStart).toMillis() * MAX_SEGMENTS_PER_MILLI), 0);
+            start = windowStart;
+        }
+        List<Segment> recentSegments = footage.listSegments(new TimeRange(start, key.range.end()), false);
+        Playlist base = cached == null || cached.segments().isEmpty() ? initial : cached;
+        return requireNonNull(livePlaylists
+                .asMap()
+                .compute(
+                        key,
+                        (_, current) -> (current == null || current.segments().isEmpty() ? base : current)
+                                .appendSegments(recentSegments, key.window)));
+    }
+
+    private static Duration parseWindow(Map<String, String> parameters, Duration defaultWindow)
+            throws HttpStatusException {
+        try {
+            Duration window =
+                    parameters.containsKey("window") ? Units.parseDuration(parameters.get("window")) : defaultWindow;
+            checkArgument(window.compareTo(MAX_WINDOW) <= 0);
+            return window;
+        } catch (IllegalArgumentException _) {
+            throw new HttpStatusException(
+                    HttpStatus.BAD_REQUEST_400,
+                    "query parameter \"window\" must be a duration of at most 24h, such as 60s");
+        }
+    }
+
+    /** Returns the request's path relative to itself, which keeps a link's signature and a proxy's prefix. */
+    private static String getRelativeUrl(HttpExchange exchange) throws HttpStatusException {
+        String requestPath = exchange.getPath();
+        return "." + UrlPaths.encodePath(requestPath.substring(requestPath.lastIndexOf('/')));
+    }
+}

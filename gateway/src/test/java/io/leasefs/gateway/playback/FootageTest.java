@@ -1,0 +1,310 @@
+package io.leasefs.gateway.playback;
+
+import static io.leasefs.gateway.playback.TestFeed.createRange;
+import static io.leasefs.gateway.playback.TestFeed.getSeconds;
+import static io.leasefs.gateway.playback.TestFeed.getTime;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import io.leasefs.client.ClientConfig;
+import io.leasefs.client.CreateOptions;
+import io.leasefs.client.LeaseFsClient;
+import io.leasefs.client.LeaseFsOutputStream;
+import io.leasefs.client.playback.Clip;
+import io.leasefs.client.playback.TimeRange;
+import io.leasefs.client.playback.Timeline;
+import io.leasefs.client.playback.UnplayableFootageException;
+import io.leasefs.gateway.playback.TestFeed.Format;
+import io.leasefs.gateway.playback.TestFeed.Source;
+import io.leasefs.gateway.playback.TestFeed.Upload;
+import io.leasefs.metadata.config.MetadataSettings;
+import io.leasefs.protocol.CaptureRuns;
+import io.leasefs.protocol.error.NotFoundException;
+import io.leasefs.testkit.Clips;
+import io.leasefs.testkit.Conditions;
+import io.leasefs.testkit.Programs;
+import io.leasefs.testkit.embedded.EmbeddedCluster;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Timelines and clips of the Java client, with chunks so small that every search spans many. */
+@Timeout(600)
+class FootageTest {
+    private static EmbeddedCluster cluster;
+    private static LeaseFsClient client;
+
+    @TempDir
+    Path directory;
+
+    private TestFeed feed;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        cluster = new EmbeddedCluster(
+                false,
+                1,
+                new MetadataSettings(
+                        MetadataSettings.MIN_CHUNK_SIZE_BYTES,
+                        Duration.ofMinutes(10),
+                        Duration.ofMinutes(10),
+                        Duration.ofMinutes(10)));
+        client = LeaseFsClient.connect(ClientConfig.load(cluster.writeClientConfigFile()));
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        client.close();
+        cluster.close();
+    }
+
+    @BeforeEach
+    void createFeed() throws IOException {
+        feed = new TestFeed(client, directory);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void startsClipAtLastKeyFrameBeforeRequestedTime(Format format) throws Exception {
+        Source source = feed.encodeSource(format, 20, " -vf noise=alls=30:allf=t:enable=gt(t\\,16)");
+        feed.recordFile(source, 0);
+
+        for (double seconds : new double[] {0, 0.5, 3, 9.99, 15.2, 17.5}) {
+            int second = (int) seconds;
+            try (Clip clip = feed.footage.openClip(createRange(seconds, second + 1.5))) {
+                assertThat(clip.getStart()).isEqualTo(getTime(second));
+                assertThat(clip.getEnd()).isEqualTo(getTime(second + 2));
+                assertThat(clip.getGaps()).isEmpty();
+            }
+            assertThat(decodeClip(seconds, second + 1.5))
+                    .isEqualTo(source.frames().subList(25 * second, 25 * second + 50));
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void joinsRestartsAndResolutionChanges(Format format) throws Exception {
+        Source first = feed.encodeSource(format, 4, "");
+        Source second = feed.encodeSource(format, 4, " -s 640x360 -profile:v main");
+        feed.recordFile(first, 0);
+        feed.recordFile(second, 60);
+        feed.recordFile(first, 70);
+
+        byte[] clip = feed.readClip(createRange(2, 72));
+
+        assertThat(feed.decodeFrames(clip))
+                .containsExactlyElementsOf(Iterables.concat(
+                        first.frames().subList(50, 100),
+                        second.frames(),
+                        first.frames().subList(0, 50)));
+        assertContinuousTimestamps(clip, 8);
+        assertThat(listGapEnds(createRange(2, 72))).containsExactly(60.0, 70.0);
+        try (Clip opened = feed.footage.openClip(createRange(2, 72))) {
+            assertThat(opened.getGaps())
+                    .isEqualTo(feed.footage.getTimeline(createRange(2, 72)).gaps());
+        }
+        if (Clips.hasGstreamer()) {
+            assertThat(Clips.decodeWithGstreamer(
+                            Files.write(directory.resolve("joined"), clip).toUri()))
+                    .hasSize(200);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void showsPausesOfOpenAndRecoveredFile(Format format) throws Exception {
+        Source source = feed.encodeSource(format, 9, "");
+        Upload upload = feed.startUpload(source);
+        upload.writeSeconds(0, 3, 0);
+        upload.writeSeconds(3, 6, 10);
+        upload.writeSeconds(6, 9, 20);
+
+        Timeline openTimeline = feed.footage.getTimeline(TimeRange.ALL);
+        client.recoverLease(upload.filePath);
+
+        assertThat(openTimeline.spans()).extracting(Timeline.Span::isLive).containsExactly(false, false, true);
+        assertThat(openTimeline.spans())
+                .extracting(span -> getSeconds(span.start()))
+                .containsExactly(0.0, 10.0, 20.0);
+        assertThat(openTimeline.spans())
+                .allSatisfy(span -> assertThat(
+                                Duration.between(span.start(), span.end()).toMillis())
+                        .isBetween(2000L, 3000L));
+        assertThat(feed.footage.getTimeline(TimeRange.ALL).gaps()).isEqualTo(openTimeline.gaps());
+        assertThat(decodeClip(1, 21)).isEqualTo(source.frames().subList(25, 175));
+        assertThatThrownBy(() -> feed.footage.openClip(createRange(5, 9)))
+                .isInstanceOf(NotFoundException.class)
+                .hasMessageContaining("no footage");
+    }
+
+    @Test
+    void showsMorePausesThanLeaderKeeps() throws Exception {
+        int runCount = CaptureRuns.MAX_LOGGED_RUN_COUNT + 8;
+        Upload upload = feed.startUpload(feed.encodeSource(Format.TS, runCount, ""));
+        for (int index = 0; index < runCount; index++) {
+            upload.writeSeconds(index, index + 1, 10 * index);
+        }
+        upload.writer.closeAtEnd();
+
+        assertThat(listGapEnds(TimeRange.ALL))
+                .isEqualTo(IntStream.range(1, runCount)
+                        .mapToObj(index -> 10.0 * index)
+                        .toList());
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void usesOverlapOfTakeoverOnce(Format format) throws Exception {
+        Source source = feed.encodeSource(format, 8, "");
+        Upload primary = feed.startUpload(source);
+        primary.writeSeconds(0, 5, 0);
+        client.recoverLease(primary.filePath);
+        feed.recordFile(source, 0.03);
+
+        assertThat(feed.footage.getTimeline(TimeRange.ALL).spans()).hasSize(1);
+        assertThat(decodeClip(1, 7)).isEqualTo(source.frames().subList(25, 175));
+    }
+
+    @Test
+    void keepsFootageOfBothSidesOfBackwardClockStepInOrder() throws Exception {
+        Source source = feed.encodeSource(Format.TS, 10, "");
+        Upload upload = feed.startUpload(source);
+        upload.writeSeconds(0, 5, 0);
+        upload.writeSeconds(5, 10, -1);
+        upload.writer.closeAtEnd();
+
+        assertThat(decodeClip(-5, 20)).isEqualTo(source.frames());
+        assertThat(decodeClip(1, 2))
+                .containsExactlyElementsOf(Iterables.concat(
+                        source.frames().subList(25, 50), source.frames().subList(175, 200)));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void estimatesTimesOfFileWithoutMarks(Format format) throws Exception {
+        Source source = feed.encodeSource(format, 20, "");
+        String filePath = feed.path + "/old." + format;
+        for (String path : List.of(filePath, filePath + ".unparsed")) {
+            try (LeaseFsOutputStream output = client.createFile(path, CreateOptions.DEFAULT.withCreateParents(true))) {
+                output.write(source.bytes());
+            }
+        }
+        client.setModificationTime(filePath, getTime(20).toEpochMilli());
+
+        assertThat(feed.footage.getTimeline(TimeRange.ALL).spans())
+                .singleElement()
+                .satisfies(span -> {
+                    assertThat(span.isEstimated()).isTrue();
+                    assertThat(getSeconds(span.start())).isBetween(-1.0, 1.0);
+                });
+        List<String> frames = Clips.parseFrames(new String(
+                Clips.runFfmpeg(
+                        "-v fatal -i " + Files.write(directory.resolve("old"), feed.readClip(createRange(10, 12)))
+                                + " -vsync passthrough -f framecrc -"),
+                UTF_8));
+        assertThat(frames)
+                .containsSubsequence(source.frames().subList(260, 280))
+                .hasSizeLessThan(250);
+    }
+
+    @Test
+    void refusesClipAcrossChangeOfCodec() throws Exception {
+        feed.recordFile(feed.encodeSource(Format.MP4, 2, ""), 0);
+        feed.recordFile(feed.encodeSource(Format.MP4, 2, " -ar 8000"), 10);
+
+        assertThatThrownBy(() -> feed.footage.openClip(createRange(0, 20)))
+                .isInstanceOf(UnplayableFootageException.class)
+                .hasMessageContaining("8000 Hz at 2026-03-01T12:00:");
+    }
+
+    @Test
+    void followsFeedAcrossFiles() throws Exception {
+        Source source = feed.encodeSource(Format.MP4, 4, "");
+        double startSeconds = getSeconds(Instant.now()) - 3;
+        Upload upload = feed.startUpload(source);
+        upload.writeSeconds(0, 2, startSeconds);
+        var bytes = new ByteArrayOutputStream();
+        var task = new FutureTask<>(() -> {
+            feed.footage.followFeed(bytes);
+            return true;
+        });
+        Thread.ofPlatform().start(task);
+        try {
+            Conditions.waitUntil("the follower has started", () -> bytes.size() > 0);
+            upload.writeSeconds(2, 4, startSeconds + 2);
+            upload.writer.closeAtEnd();
+            feed.recordFile(source, startSeconds + 4);
+            Conditions.waitUntil(
+                    "all fragments have arrived",
+                    () -> bytes.toString(ISO_8859_1).split("mdat").length == 8
+                            && Arrays.equals(
+                                    bytes.toByteArray(),
+                                    bytes.size() - 100,
+                                    bytes.size(),
+                                    source.bytes(),
+                                    findLastDataEnd(source) - 100,
+                                    findLastDataEnd(source)));
+        } finally {
+            task.cancel(true);
+        }
+
+        assertThat(feed.decodeFrames(bytes.toByteArray()))
+                .containsExactlyElementsOf(Iterables.concat(source.frames().subList(25, 100), source.frames()));
+    }
+
+    /** The file ends with an index, whose last field is its size. */
+    private static int findLastDataEnd(Source source) {
+        return source.bytes().length - ByteBuffer.wrap(source.bytes()).getInt(source.bytes().length - Integer.BYTES);
+    }
+
+    private List<String> decodeClip(double fromSeconds, double toSeconds) throws Exception {
+        return feed.decodeFrames(feed.readClip(createRange(fromSeconds, toSeconds)));
+    }
+
+    private List<Double> listGapEnds(TimeRange range) throws IOException {
+        return feed.footage.getTimeline(range).gaps().stream()
+                .map(gap -> getSeconds(gap.end()))
+                .toList();
+    }
+
+    private void assertContinuousTimestamps(byte[] clip, int seconds) throws Exception {
+        Path file = Files.write(directory.resolve("joined"), clip);
+        for (String stream : List.of("v", "a")) {
+            List<Double> times = Programs.runProgram(
+                            "ffprobe",
+                            "-v",
+                            "error",
+                            "-select_streams",
+                            stream,
+                            "-show_entries",
+                            "frame=pts_time",
+                            "-of",
+                            "default=nw=1:nk=1",
+                            file.toString())
+                    .lines()
+                    .map(Double::valueOf)
+                    .toList();
+            assertThat(times).isSorted().doesNotHaveDuplicates();
+            assertThat(times.getLast() - times.getFirst()).isBetween(seconds - 0.5, seconds + 1.0);
+        }
+    }
+}

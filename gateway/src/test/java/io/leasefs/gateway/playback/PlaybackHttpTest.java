@@ -1,0 +1,159 @@
+package io.leasefs.gateway.playback;
+
+import static io.leasefs.gateway.GatewayClient.getHeader;
+import static io.leasefs.gateway.playback.TestFeed.createRange;
+import static io.leasefs.gateway.playback.TestFeed.getSeconds;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Splitter;
+import io.leasefs.client.playback.Segment;
+import io.leasefs.client.playback.TimeRange;
+import io.leasefs.gateway.EmbeddedGatewayTestCase;
+import io.leasefs.gateway.SignedLinks;
+import io.leasefs.gateway.playback.TestFeed.Format;
+import io.leasefs.gateway.playback.TestFeed.Source;
+import io.leasefs.gateway.playback.TestFeed.Upload;
+import io.leasefs.http.UrlPaths;
+import io.leasefs.protocol.error.PermissionDeniedException;
+import io.leasefs.testkit.Clips;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class PlaybackHttpTest extends EmbeddedGatewayTestCase {
+    @TempDir
+    Path directory;
+
+    private TestFeed feed;
+
+    @BeforeEach
+    void createFeed() throws IOException {
+        feed = new TestFeed(gateway.client, directory);
+    }
+
+    @Test
+    void answersTimelineAndClip() throws Exception {
+        Source source = feed.encodeSource(Format.MP4, 3, "");
+        feed.recordFile(source, 0);
+        feed.recordFile(source, 10);
+        String range = "&from=2026-03-01T13:00:01.5+01:00&to=2026-03-01T12:00:12Z";
+
+        assertThat(readText("/files" + feed.path + "?timeline" + range)).isEqualToIgnoringWhitespace("""
+                {"spans": [
+                  {"start": "2026-03-01T12:00:01.500Z", "end": "2026-03-01T12:00:03.000Z", "estimated": false, "live": false},
+                  {"start": "2026-03-01T12:00:10.000Z", "end": "2026-03-01T12:00:12.000Z", "estimated": false, "live": false}],
+                 "gaps": [{"start": "2026-03-01T12:00:03.000Z", "end": "2026-03-01T12:00:10.000Z"}]}""");
+        HttpResponse<byte[]> clip = gateway.getPath(feed.path + "?clip" + range);
+        assertThat(getHeader(clip, "LeaseFS-Clip-Start")).isEqualTo("2026-03-01T12:00:01.000Z");
+        assertThat(getHeader(clip, "LeaseFS-Clip-Gaps")).isEqualTo("2026-03-01T12:00:03.000Z/2026-03-01T12:00:10.000Z");
+        assertThat(getHeader(clip, "Content-Disposition")).endsWith("-20260301T120001Z.mp4\"");
+        assertThat(feed.decodeFrames(clip.body())).hasSize(100);
+        for (String query :
+                List.of("clip", "clip&from=noon", "timeline&from=-1s&to=-2s", "timeline&x", "playlist&window=9d")) {
+            assertThat(gateway.getPath(feed.path + "?" + query).statusCode())
+                    .as(query)
+                    .isEqualTo(400);
+        }
+        for (String query : List.of("clip", "playlist")) {
+            assertThat(gateway.getPath(feed.path + "?" + query + "&from=-2s&to=-1s")
+                            .statusCode())
+                    .isEqualTo(404);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"TS", "MP4"})
+    void playsPlaylistOfLimitedLinkAndNoOtherByte(Format format) throws Exception {
+        Source source = feed.encodeSource(format, 8, "");
+        Upload upload = feed.startUpload(source);
+        upload.writeSeconds(0, 8, 0);
+        upload.writer.closeAtEnd();
+        String link = SignedLinks.createLink(gateway.client, feed.path, Duration.ofHours(1), createRange(1.5, 5.5));
+        String url = gateway.getScheme() + gateway.address + link;
+
+        assertThat(Clips.decodeFrames("-i " + url + "?playlist"))
+                .isEqualTo(source.frames().subList(50, 125));
+        assertThat(feed.decodeFrames(sendRequest(link + "?clip&from=-3650d", "").body()))
+                .isEqualTo(source.frames().subList(50, 125));
+        assertThat(readText(link + "?timeline"))
+                .contains("12:00:01.500Z", "12:00:05.500Z")
+                .doesNotContain("12:00:00");
+        List<Segment> segments = feed.footage.listSegments(TimeRange.ALL, true);
+        String fileLink = link + UrlPaths.encodePath(upload.filePath.substring(feed.path.length()));
+        long startOffset = segments.get(2).startOffset();
+        long endOffset = segments.get(4).endOffset();
+        assertThat(sendRequest(fileLink, "bytes=%d-%d".formatted(startOffset, endOffset - 1))
+                        .body())
+                .isEqualTo(Arrays.copyOfRange(source.bytes(), (int) startOffset, (int) endOffset));
+        for (String range : List.of(
+                "",
+                "bytes=0-",
+                "bytes=-9",
+                "bytes=0-9999",
+                "bytes=%d-%d".formatted(startOffset - 1, startOffset),
+                "bytes=%d-%d".formatted(startOffset, endOffset))) {
+            assertThat(sendRequest(fileLink, range).statusCode()).as(range).isEqualTo(403);
+        }
+        for (String target : List.of(link, fileLink + "?follow", fileLink + "?indexed", fileLink + "?prefix")) {
+            assertThat(sendRequest(target, "").statusCode()).as(target).isEqualTo(403);
+        }
+        assertThatThrownBy(() -> gateway.client.redeemReadLink(
+                        Splitter.on('/').splitToList(link).get(2), feed.path))
+                .isInstanceOf(PermissionDeniedException.class);
+    }
+
+    @Test
+    void extendsLivePlaylistAcrossFilesWithEqualNumbersOnBothGateways() throws Exception {
+        Source source = feed.encodeSource(Format.TS, 8, "");
+        double startSeconds = Math.floor(getSeconds(Instant.now())) - 20;
+        Upload upload = feed.startUpload(source);
+        upload.writeSeconds(0, 3, startSeconds);
+        HttpResponse<byte[]> redirect = gateway.getPath(feed.path + "?playlist&from=-60s&window=1s");
+        assertThat(redirect.statusCode()).isEqualTo(301);
+        URI uri = redirect.uri().resolve(getHeader(redirect, "Location"));
+        String target = uri.getRawPath() + "?" + uri.getRawQuery();
+
+        assertThat(readText(target))
+                .contains("MEDIA-SEQUENCE:0")
+                .doesNotContain("ENDLIST")
+                .satisfies(text -> assertThat(text.split("#EXTINF:1.000")).hasSize(3));
+        upload.writeSeconds(3, 8, startSeconds + 3);
+        upload.writer.closeAtEnd();
+        feed.startUpload(source).writeSeconds(0, 3, startSeconds + 12);
+
+        String playlist = readText(target);
+        assertThat(playlist)
+                .contains("MEDIA-SEQUENCE:4")
+                .containsOnlyOnce("#EXT-X-DISCONTINUITY\n")
+                .contains("day%200/1.ts");
+        assertThat(new String(
+                        gateway.sendRequest(gateway.createRequest(gateway.secondAddress, target)
+                                        .setHeader("Authorization", "Bearer " + gateway.token))
+                                .body(),
+                        UTF_8))
+                .isEqualTo(playlist);
+    }
+
+    private static String readText(String target) throws Exception {
+        return new String(sendRequest(target, "").body(), UTF_8);
+    }
+
+    private static HttpResponse<byte[]> sendRequest(String target, String range) throws Exception {
+        HttpRequest.Builder request =
+                gateway.createRequest(gateway.address, target).setHeader("Authorization", "Bearer " + gateway.token);
+        return gateway.sendRequest(range.isEmpty() ? request : request.header("Range", range));
+    }
+}

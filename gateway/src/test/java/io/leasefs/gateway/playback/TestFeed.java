@@ -1,0 +1,154 @@
+package io.leasefs.gateway.playback;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Ascii;
+import io.leasefs.client.CreateOptions;
+import io.leasefs.client.LeaseFsClient;
+import io.leasefs.client.LeaseFsOutputStream;
+import io.leasefs.client.playback.Clip;
+import io.leasefs.client.playback.Footage;
+import io.leasefs.client.playback.TimeRange;
+import io.leasefs.client.recording.RecordingWriter;
+import io.leasefs.testkit.Clips;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Records clips with a clock of its own, as a camera would deliver them. A clip has 25 frames and one key frame per second. */
+final class TestFeed {
+    static final Instant START = Instant.parse("2026-03-01T12:00:00Z");
+    static final int FRAME_MILLIS = 40;
+
+    enum Format {
+        TS(Clips.MPEG_TS),
+        MP4(Clips.FRAGMENTED_MP4),
+        MKV(Clips.MATROSKA + " -cluster_size_limit 9M -cluster_time_limit 9000");
+
+        final String options;
+
+        Format(String options) {
+            this.options = options;
+        }
+    }
+
+    /** @param units the frames, fragments or clusters. The first has the header. */
+    @SuppressWarnings("ArrayRecordComponent") // Sources are never compared.
+    record Source(Format format, byte[] bytes, List<byte[]> units, List<String> frames) {}
+
+    final String path = "/cameras/" + UUID.randomUUID();
+    final Footage footage;
+
+    private final LeaseFsClient client;
+    private final Path directory;
+    private int fileCount;
+    private long nowMillis;
+
+    TestFeed(LeaseFsClient client, Path directory) throws IOException {
+        this.client = client;
+        this.directory = directory;
+        footage = new Footage(client, path);
+    }
+
+    static TimeRange createRange(double fromSeconds, double toSeconds) {
+        return new TimeRange(getTime(fromSeconds), getTime(toSeconds));
+    }
+
+    static Instant getTime(double seconds) {
+        return START.plusMillis(Math.round(seconds * 1000));
+    }
+
+    static double getSeconds(Instant time) {
+        return Duration.between(START, time).toMillis() / 1000.0;
+    }
+
+    Source encodeSource(Format format, int seconds, String options) throws Exception {
+        byte[] bytes = Clips.encodeClip(seconds, Clips.H264_AND_AAC + " -sc_threshold 0" + options + format.options);
+        List<Integer> offsets = new ArrayList<>(
+                switch (format) {
+                    case TS -> Clips.findVideoFrames(bytes);
+                    case MP4 ->
+                        IntStream.range(0, seconds)
+                                .mapToObj(index -> Clips.findFragment(bytes, index))
+                                .toList();
+                    case MKV ->
+                        IntStream.range(0, bytes.length - 4)
+                                .filter(index -> ByteBuffer.wrap(bytes).getInt(index) == 0x1F43B675)
+                                .boxed()
+                                .toList();
+                });
+        offsets.set(0, 0);
+        offsets.add(bytes.length);
+        List<byte[]> units = IntStream.range(1, offsets.size())
+                .mapToObj(index -> Arrays.copyOfRange(bytes, offsets.get(index - 1), offsets.get(index)))
+                .toList();
+        assertThat(units).hasSize(format == Format.TS ? 25 * seconds : seconds);
+        return new Source(format, bytes, units, decodeFrames(bytes));
+    }
+
+    /** Records a new file whose first frame is captured {@code startSeconds} after {@link #START}. */
+    void recordFile(Source source, double startSeconds) throws IOException {
+        Upload upload = startUpload(source);
+        upload.writeSeconds(0, source.frames.size() / 25, startSeconds);
+        upload.writer.closeAtEnd();
+    }
+
+    Upload startUpload(Source source) throws IOException {
+        String filePath =
+                "%s/day %d/%d.%s".formatted(path, fileCount / 2, fileCount++, Ascii.toLowerCase(source.format.name()));
+        return new Upload(source, filePath, client.createFile(filePath, CreateOptions.DEFAULT.withCreateParents(true)));
+    }
+
+    /** Fails at any error of the decoder, and scales no frame. */
+    List<String> decodeFrames(byte[] file) throws Exception {
+        return Clips.decodeFrames("-i " + Files.write(directory.resolve("clip"), file) + " -autoscale 0");
+    }
+
+    byte[] readClip(TimeRange range) throws IOException {
+        try (Clip clip = footage.openClip(range)) {
+            var bytes = new ByteArrayOutputStream();
+            clip.writeTo(bytes);
+            return bytes.toByteArray();
+        }
+    }
+
+    final class Upload {
+        final String filePath;
+        final RecordingWriter writer;
+        private final Source source;
+        private CompletableFuture<Long> lastFlush = CompletableFuture.completedFuture(0L);
+
+        Upload(Source source, String filePath, LeaseFsOutputStream output) {
+            this.source = source;
+            this.filePath = filePath;
+            writer = new RecordingWriter(output, flush -> lastFlush = flush, () -> Instant.ofEpochMilli(nowMillis));
+        }
+
+        /** Writes and flushes a part of the source, whose first frame is captured at {@code startSeconds}. MP4 arrives a fragment late. */
+        void writeSeconds(int firstSecond, int endSecond, double startSeconds) throws IOException {
+            int unitCount = source.format == Format.TS ? 25 : 1;
+            for (int index = firstSecond * unitCount; index < endSecond * unitCount; index++) {
+                nowMillis = getTime(startSeconds
+                                + (double) index / unitCount
+                                - firstSecond
+                                + (source.format == Format.MP4 ? 1 : 0))
+                        .toEpochMilli();
+                writer.write(ByteBuffer.wrap(source.units.get(index)));
+                if ((index + 1) % unitCount == 0) {
+                    writer.startFlush();
+                }
+            }
+            lastFlush.join();
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package io.leasefs.media.mpegts;
+
+import com.google.protobuf.ByteString;
+import io.leasefs.media.parser.Match;
+import io.leasefs.media.scan.ContainerFormat;
+import io.leasefs.media.splice.Container;
+import io.leasefs.media.splice.Remuxer;
+import io.leasefs.media.time.CaptureTimer;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The start of a file of MPEG-TS. */
+public final class TransportStreamContainer implements Container {
+    static final int TICKS_PER_MILLI = 90;
+    private static final long WRAP_MILLIS = (1L << 33) / TICKS_PER_MILLI;
+
+    final PacketLayout layout;
+
+    /** The program tables and the parameter sets. */
+    final ByteString header;
+
+    final KeyFrameSearch search;
+
+    private final int headerBytes;
+
+    /** Finds the first key frame of a range. */
+    public interface KeyFrameSearch {
+        /** Reads past that key frame, and returns its header and the bytes that were read from it on. They are empty without one. */
+        ByteString readFirstKeyFrame(ByteString header, InputStream input, long offset) throws IOException;
+    }
+
+    private TransportStreamContainer(PacketLayout layout, ByteString header, KeyFrameSearch search, ByteBuffer head) {
+        this.layout = layout;
+        this.header = header;
+        this.search = search;
+        List<Timestamp> timestamps = listTimestamps(head);
+        int frameIndex = timestamps.isEmpty() ? 0 : timestamps.get(0).index();
+        headerBytes = frameIndex % layout.totalBytes == 0 ? frameIndex : 0;
+    }
+
+    /** Returns null unless {@code header}, which a scan of {@code head} gave, consists of transport packets. */
+    public static @Nullable Container parseHeader(ByteBuffer head, ByteString header, KeyFrameSearch search) {
+        PacketLayout layout =
+                header.isEmpty() ? null : PacketLayout.findHeaderLayout(ByteBuffer.wrap(header.toByteArray()));
+        return layout == null ? null : new TransportStreamContainer(layout, header, search, head);
+    }
+
+    @Override
+    public ContainerFormat getFormat() {
+        return ContainerFormat.MPEG_TS;
+    }
+
+    @Override
+    public int getHeaderBytes() {
+        return headerBytes;
+    }
+
+    @Override
+    public List<Timestamp> listTimestamps(ByteBuffer bytes) {
+        int index = 0;
+        while (index < bytes.limit() && layout.matchPackets(bytes, index) != Match.YES) {
+            index++;
+        }
+        var timestamps = new ArrayList<Timestamp>();
+        for (; index + layout.totalBytes <= bytes.limit(); index += layout.totalBytes) {
+            var packet = new TransportPacket(bytes, index + layout.prefixBytes);
+            if (packet.isWellFormed() && packet.getDecodingTime() >= 0) {
+                timestamps.add(new Timestamp(index, packet.getDecodingTime() / TICKS_PER_MILLI));
+            }
+        }
+        return timestamps;
+    }
+
+    @Override
+    public long subtractTimestamps(long timeMillis, long earlierMillis) {
+        // Audio and video interleave, so a later timestamp can be slightly lower.
+        return Math.floorMod(timeMillis - earlierMillis + CaptureTimer.MAX_PAUSE_MILLIS, WRAP_MILLIS)
+                - CaptureTimer.MAX_PAUSE_MILLIS;
+    }
+
+    @Override
+    public @Nullable String findConflict(Container next) {
+        return ((TransportStreamContainer) next).layout == layout ? null : "the size of the transport packets changes";
+    }
+
+    @Override
+    public Remuxer createRemuxer(OutputStream output) {
+        return new TransportStreamRemuxer(output);
+    }
+}

@@ -1,0 +1,34 @@
+package io.leasefs.media.splice;
+
+import io.leasefs.media.scan.ContainerFormat;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The header of one stored file, which describes the frames at any offset of that file. Immutable. */
+public interface Container {
+    /** A frame, fragment or cluster starts at {@code index} of some bytes, with this timestamp. */
+    record Timestamp(int index, long timeMillis) {}
+
+    ContainerFormat getFormat();
+
+    /** Returns the length of the start of the file that a player needs before any frame. */
+    int getHeaderBytes();
+
+    /** Returns the timestamps in {@code bytes}, which can start at any offset of the file. */
+    List<Timestamp> listTimestamps(ByteBuffer bytes);
+
+    /** Returns the time from one timestamp to a later one. */
+    default long subtractTimestamps(long timeMillis, long earlierMillis) {
+        return timeMillis - earlierMillis;
+    }
+
+    /** Returns why the frames of {@code next} cannot follow this header in one file, or null. Both have the same format. */
+    @Nullable
+    String findConflict(Container next);
+
+    /** Starts a stream with this header. */
+    Remuxer createRemuxer(OutputStream output) throws IOException;
+}

@@ -1,0 +1,16 @@
+package io.leasefs.media.splice;
+
+import java.io.IOException;
+import java.io.InputStream;
+
+/** Joins ranges of stored files into one stream with continuous timestamps, and decodes nothing. Not thread-safe. */
+public interface Remuxer {
+    /**
+     * Copies the frames of {@code input}, up to its end or to bytes that belong to no container.
+     *
+     * @param container the header of the file, which must have no conflict with the first one
+     * @param offset the file offset of the first byte of {@code input}
+     * @param isContinuation whether the frames continue those of the previous call. Otherwise they start at their first key frame.
+     */
+    void copyFrames(Container container, InputStream input, long offset, boolean isContinuation) throws IOException;
+}

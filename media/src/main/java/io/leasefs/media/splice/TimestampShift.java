@@ -1,0 +1,92 @@
+package io.leasefs.media.splice;
+
+import io.leasefs.media.time.CaptureTimer;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * One offset for the timestamps of all tracks, which keeps them synchronous. It changes only when a track would go back, or all would
+ * pause. Times are in microseconds.
+ */
+public final class TimestampShift {
+    private static final long MAX_PAUSE_MICROS = CaptureTimer.MAX_PAUSE_MILLIS * 1000;
+
+    /** Some muxers write presentation times in place of decoding times. */
+    private static final long MAX_REORDERING_MICROS = 400_000;
+
+    private static final long DEFAULT_DURATION_MICROS = 40_000;
+
+    private static final class Track {
+        long lastTime;
+        long lastInputTime;
+        long duration = DEFAULT_DURATION_MICROS;
+        boolean isDurationExact;
+        boolean isInterrupted;
+
+        /** Another track has jumped since the last frame of this one. */
+        boolean followsJump;
+
+        /** A PES packet of audio can have more frames than the previous one. */
+        long getLatestEndTime() {
+            return lastTime + (isDurationExact ? duration : duration * 3 / 2);
+        }
+    }
+
+    private final Map<Long, Track> tracksById = new HashMap<>();
+    private final long initialTime;
+    private long shift;
+    private long maxEndTime;
+
+    /** The first timestamp becomes {@code initialTime}. */
+    public TimestampShift(long initialTime) {
+        this.initialTime = initialTime;
+    }
+
+    public long getShift() {
+        return shift;
+    }
+
+    /** The next frames come from another stream. */
+    public void interruptTracks() {
+        tracksById.values().forEach(track -> track.isInterrupted = true);
+    }
+
+    /** Changes the shift if a frame at {@code time} would not continue its track. */
+    public void adjustShift(long trackId, long time) {
+        Track track = tracksById.get(trackId);
+        boolean isForwardJump = time + shift > maxEndTime + MAX_PAUSE_MICROS;
+        if (tracksById.isEmpty()) {
+            shift = initialTime - time;
+        } else if (track == null) {
+            shift = isForwardJump ? maxEndTime - time : Math.max(shift, -time);
+        } else if (track.followsJump && !isForwardJump) {
+            shift = Math.max(shift, track.getLatestEndTime() - time);
+        } else if (isForwardJump
+                || time + shift <= track.lastTime - (track.isInterrupted ? 0 : MAX_REORDERING_MICROS)) {
+            shift = track.getLatestEndTime() - time;
+            tracksById.values().forEach(other -> other.followsJump = true);
+        }
+        if (track == null) {
+            track = new Track();
+            track.lastTime = time + shift;
+            track.lastInputTime = time;
+            tracksById.put(trackId, track);
+            maxEndTime = Math.max(maxEndTime, track.lastTime);
+        }
+        track.isInterrupted = false;
+        track.followsJump = false;
+    }
+
+    /** Records a frame that was written with the current shift. Without a {@code duration}, it lasts as long as the previous one. */
+    public void recordFrame(long trackId, long time, long duration) {
+        Track track = tracksById.get(trackId);
+        if (track != null && time + shift >= track.lastTime) {
+            long step = duration > 0 ? duration : time - track.lastInputTime;
+            track.isDurationExact = duration > 0;
+            track.lastInputTime = time;
+            track.duration = step > 0 && step <= MAX_PAUSE_MICROS ? step : track.duration;
+            track.lastTime = time + shift;
+            maxEndTime = Math.max(maxEndTime, track.lastTime + track.duration);
+        }
+    }
+}

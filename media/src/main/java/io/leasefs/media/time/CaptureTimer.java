@@ -1,0 +1,221 @@
+package io.leasefs.media.time;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives the capture times of an input from the arrival times of its bytes, and from the frames that a parser finds. It marks each key
+ * frame, and both sides of each discontinuity. Times never decrease, except at a marked step of the clock. Not thread-safe.
+ *
+ * <p>A mark exists before 128 KiB have followed it, so a writer need not withhold a large frame or fragment.
+ */
+public final class CaptureTimer {
+    /** A longer interval between two frames is a gap. The clock steps if it goes back by more. */
+    public static final long MAX_PAUSE_MILLIS = 2000;
+
+    /** A key frame gets no mark within both of these distances of the last one, as in MJPEG. */
+    private static final long MIN_KEY_FRAME_DISTANCE_MILLIS = 400;
+
+    private static final long MIN_KEY_FRAME_DISTANCE_BYTES = 1 << 20;
+    private static final int MAX_RECENT_COUNT = 256;
+
+    /** Program tables of at most this size can lie between the end of a file and the frame after it. */
+    public static final int MAX_TABLE_BYTES = 4 << 10;
+
+    private record OffsetTime(long offset, long timeMillis) {}
+
+    private final NavigableMap<Long, TimeMark> marksByOffset = new TreeMap<>();
+    private final Deque<OffsetTime> arrivals = new ArrayDeque<>();
+
+    /** The start offsets and end times of the last frames. */
+    private final Deque<OffsetTime> frames = new ArrayDeque<>();
+
+    private @Nullable TimeMark lastKeyMark;
+    private long boundary;
+    private long containerOffset = -1;
+    private long frameOffset = -1;
+    private long frameStartMillis;
+    private long frameEndMillis;
+    private long lastArrivalMillis;
+    private boolean isInterrupted = true;
+    private boolean isClockStepPending;
+    private boolean isKeyMarkRequired;
+
+    /** The count of consecutive fragments with a key frame, without the current one unless it has one. */
+    private int keyFragmentCount;
+
+    private boolean isFragment;
+    private boolean hasKeyFrame;
+
+    /** Precedes the scan of the bytes from {@code offset} on. Frames before the first arrival get no marks. */
+    public void addArrival(long offset, long timeMillis) {
+        if (arrivals.isEmpty() || arrivals.getLast().timeMillis != timeMillis) {
+            addRecent(arrivals, new OffsetTime(offset, timeMillis));
+        }
+    }
+
+    /** The first frame's mark will include the header at {@code offset}. */
+    public void startContainer(long offset) {
+        containerOffset = offset;
+    }
+
+    public void addBoundary(long offset) {
+        boundary = Math.max(boundary, offset);
+    }
+
+    /** The frames end at the last boundary. */
+    public void interruptStream() {
+        if (!isInterrupted) {
+            addEndMark(boundary);
+        }
+        isInterrupted = true;
+        frameOffset = -1;
+    }
+
+    /**
+     * A frame of the primary stream starts, or a fragment that its encoder has buffered for {@code bufferedMillis}.
+     *
+     * @param isTimestampJump whether its timestamp does not continue that of the previous frame
+     */
+    public void startFrame(long offset, long bufferedMillis, boolean isTimestampJump) {
+        long arrivalMillis = findArrivalMillis(offset);
+        if (arrivalMillis <= 0) {
+            return;
+        }
+        boolean isClockStep = arrivalMillis < lastArrivalMillis - MAX_PAUSE_MILLIS;
+        long startMillis = Math.max(isClockStep ? 1 : Math.max(1, frameEndMillis), arrivalMillis - bufferedMillis);
+        lastArrivalMillis = isClockStep ? arrivalMillis : Math.max(lastArrivalMillis, arrivalMillis);
+        frameOffset = isInterrupted && containerOffset >= boundary ? containerOffset : offset;
+        if (isInterrupted || isTimestampJump || isClockStep || startMillis - frameEndMillis > MAX_PAUSE_MILLIS) {
+            if (!isInterrupted) {
+                addEndMark(offset);
+            }
+            isClockStepPending |= isClockStep;
+            isKeyMarkRequired = true;
+            marksByOffset.put(frameOffset, new TimeMark(frameOffset, startMillis, false, true, isClockStep, false));
+        } else if (bufferedMillis > 0) {
+            // The previous fragment left its encoder when this one began.
+            startMillis = frameEndMillis;
+        }
+        frameStartMillis = startMillis;
+        frameEndMillis = Math.max(startMillis, arrivalMillis);
+        addRecent(frames, new OffsetTime(frameOffset, frameEndMillis));
+        keyFragmentCount = hasKeyFrame ? keyFragmentCount : 0;
+        isFragment = bufferedMillis > 0;
+        hasKeyFrame = false;
+        isInterrupted = false;
+        containerOffset = -1;
+    }
+
+    /** The last frame or fragment has a key frame. A repeated call has no effect. */
+    public void markKeyFrame() {
+        if (frameOffset < 0 || hasKeyFrame) {
+            return;
+        }
+        hasKeyFrame = true;
+        keyFragmentCount = Math.min(keyFragmentCount + 1, MAX_RECENT_COUNT);
+        if (isKeyMarkRequired
+                || lastKeyMark == null
+                || frameStartMillis - lastKeyMark.timeMillis() >= MIN_KEY_FRAME_DISTANCE_MILLIS
+                || frameOffset - lastKeyMark.offset() >= MIN_KEY_FRAME_DISTANCE_BYTES) {
+            // The frames between a step and its first key frame may go to no file, so that key frame repeats the flag.
+            boolean isDiscontinuity = isClockStepPending || marksByOffset.containsKey(frameOffset);
+            lastKeyMark = new TimeMark(frameOffset, frameStartMillis, true, isDiscontinuity, isClockStepPending, false);
+            marksByOffset.put(frameOffset, lastKeyMark);
+            isKeyMarkRequired = false;
+            isClockStepPending = false;
+        }
+    }
+
+    /** Returns the marks with offsets in {@code [startOffset, endOffset)}. */
+    public List<TimeMark> listMarks(long startOffset, long endOffset) {
+        return List.copyOf(marksByOffset.subMap(startOffset, endOffset).values());
+    }
+
+    /** Returns the mark for the first byte of a file that starts at the key frame at {@code offset}. */
+    public @Nullable TimeMark findStartMark(long offset) {
+        Map.Entry<Long, TimeMark> next = marksByOffset.ceilingEntry(offset);
+        Map.Entry<Long, TimeMark> entry =
+                next != null && next.getValue().isKeyFrame() && next.getKey() - offset <= MAX_TABLE_BYTES
+                        ? next
+                        : marksByOffset.floorEntry(offset);
+        if (entry == null) {
+            return null;
+        }
+        TimeMark mark = entry.getValue();
+        return new TimeMark(offset, mark.timeMillis(), true, mark.isDiscontinuity(), mark.isClockStep(), false);
+    }
+
+    /** Returns the mark for the last byte before the boundary {@code endOffset}, or null if no frame precedes it. */
+    public @Nullable TimeMark findEndMark(long endOffset) {
+        Map.Entry<Long, TimeMark> previous = marksByOffset.lowerEntry(endOffset);
+        if (previous == null || previous.getKey() == endOffset - 1) {
+            return previous == null ? null : previous.getValue();
+        }
+        Map.Entry<Long, TimeMark> next = marksByOffset.ceilingEntry(endOffset);
+        if (next != null && !next.getValue().isDiscontinuity()) {
+            boolean isKeyFrame = next.getValue().isKeyFrame();
+            if (next.getKey() - endOffset <= (isKeyFrame ? 0 : MAX_TABLE_BYTES)) {
+                return new TimeMark(endOffset - 1, next.getValue().timeMillis(), isKeyFrame);
+            }
+        }
+        long timeMillis = previous.getValue().timeMillis();
+        for (Iterator<OffsetTime> iterator = frames.descendingIterator(); iterator.hasNext(); ) {
+            OffsetTime frame = iterator.next();
+            if (frame.offset < endOffset) {
+                timeMillis = frame.timeMillis;
+                break;
+            }
+        }
+        // Only a whole fragment would prove its key frame, so the last two predict it.
+        boolean isKeyFrameExpected = isFragment
+                && next == null
+                && keyFragmentCount >= 2
+                && hasKeyFrame
+                && timeMillis - previous.getValue().timeMillis() >= MIN_KEY_FRAME_DISTANCE_MILLIS;
+        return new TimeMark(endOffset - 1, timeMillis, isKeyFrameExpected);
+    }
+
+    /** Frees the marks that no lookup at or after {@code offset} needs. */
+    public void discardMarksBefore(long offset) {
+        Long keptOffset = marksByOffset.lowerKey(offset);
+        if (keptOffset != null) {
+            marksByOffset.headMap(keptOffset).clear();
+        }
+    }
+
+    private void addEndMark(long endOffset) {
+        TimeMark mark = findEndMark(endOffset);
+        if (mark != null) {
+            marksByOffset.putIfAbsent(mark.offset(), new TimeMark(mark.offset(), mark.timeMillis(), false));
+        }
+    }
+
+    /** Returns 0 if the time is unknown. */
+    private long findArrivalMillis(long offset) {
+        OffsetTime arrival = arrivals.peekFirst();
+        if (arrival == null || (arrival.offset > offset && arrivals.size() < MAX_RECENT_COUNT)) {
+            return 0;
+        }
+        while (!arrivals.isEmpty() && arrivals.getFirst().offset <= offset) {
+            arrival = arrivals.removeFirst();
+        }
+        if (arrival.offset <= offset) {
+            arrivals.addFirst(arrival);
+        }
+        return arrival.timeMillis;
+    }
+
+    private static void addRecent(Deque<OffsetTime> recent, OffsetTime element) {
+        if (recent.size() == MAX_RECENT_COUNT) {
+            recent.removeFirst();
+        }
+        recent.addLast(element);
+    }
+}

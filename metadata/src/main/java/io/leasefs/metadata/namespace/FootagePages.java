@@ -1,0 +1,116 @@
+package io.leasefs.metadata.namespace;
+
+import com.google.common.collect.Iterables;
+import io.leasefs.protocol.CaptureRuns;
+import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.MediaNames;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.CaptureRun;
+import io.leasefs.protocol.wire.FootageFile;
+import io.leasefs.protocol.wire.FootagePage;
+import io.leasefs.protocol.wire.ListFootage;
+import it.unimi.dsi.fastutil.longs.LongIterator;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Answers {@link ListFootage} by a walk of the tree in name order. A page examines a bounded number of inodes. */
+public final class FootagePages {
+    private static final int MAX_EXAMINED_COUNT = 8192;
+    private static final int MAX_PAGE_BYTES = 512 << 10;
+
+    /** A file without capture times ends at its modification time, and is taken to be at most this long. */
+    private static final long MAX_ESTIMATED_MILLIS = Duration.ofDays(7).toMillis();
+
+    private final MetadataState state;
+    private final ListFootage request;
+    private final FootagePage.Builder page = FootagePage.newBuilder();
+
+    /** The path of the current inode, relative to the listed one. */
+    private final List<String> names = new ArrayList<>();
+
+    private int examinedCount;
+    private int pageBytes;
+
+    private FootagePages(MetadataState state, ListFootage request) {
+        this.state = state;
+        this.request = request;
+    }
+
+    public static FootagePage buildPage(MetadataState state, ListFootage request) throws LeaseFsException {
+        var pages = new FootagePages(state, request);
+        Inode root = state.getNamespace().resolvePath(FilePath.parse(request.getPath()));
+        if (root instanceof DirectoryInode directory) {
+            pages.walkTree(directory);
+        } else if (root instanceof FileInode file) {
+            pages.addFile(file);
+        }
+        return pages.page.build();
+    }
+
+    private void walkTree(DirectoryInode root) {
+        Namespace namespace = state.getNamespace();
+        var iterators = new ArrayDeque<LongIterator>();
+        Inode parent = root;
+        for (String name : Iterables.concat(request.getStartAfterNamesList(), List.of(""))) {
+            if (!(parent instanceof DirectoryInode directory)) {
+                break;
+            }
+            iterators.addLast(directory.iterateChildIdsAfter(name));
+            names.add(name);
+            parent = name.isEmpty() ? null : namespace.findChild(directory, name);
+        }
+        while (!iterators.isEmpty()) {
+            if (!iterators.getLast().hasNext()) {
+                iterators.removeLast();
+                names.removeLast();
+                continue;
+            }
+            Inode inode = namespace.getInode(iterators.getLast().nextLong());
+            names.set(names.size() - 1, inode.name());
+            if (inode instanceof FileInode file) {
+                addFile(file);
+            }
+            if (++examinedCount == MAX_EXAMINED_COUNT || pageBytes >= MAX_PAGE_BYTES) {
+                page.addAllNextStartAfterNames(names);
+                return;
+            }
+            if (inode instanceof DirectoryInode directory) {
+                iterators.addLast(directory.iterateChildIdsAfter(""));
+                names.add("");
+            }
+        }
+    }
+
+    private void addFile(FileInode file) {
+        long fromMillis = request.getFromMillis();
+        long toMillis = request.getToMillis();
+        if (!file.isOpen() && CaptureSummary.isOutsideRange(file.packedCaptureRun(), fromMillis, toMillis)) {
+            return;
+        }
+        List<CaptureRun> runs = file.listCaptureRuns();
+        long modificationMillis = state.getGrowingFiles().getModificationTimeMillis(file);
+        boolean mayNeedEstimate = runs.stream().allMatch(CaptureRun::getNeedsMarks)
+                && file.flushPoint() > 0
+                && modificationMillis >= fromMillis
+                && modificationMillis - MAX_ESTIMATED_MILLIS <= toMillis
+                && MediaNames.hasMediaExtension(file.name());
+        if (file.isOpen()
+                || mayNeedEstimate
+                || runs.stream()
+                        .anyMatch(
+                                run -> run.getIsClockStep() || CaptureRuns.overlapsRange(run, fromMillis, toMillis))) {
+            FootageFile entry = FootageFile.newBuilder()
+                    .setRelativePath(String.join("/", names))
+                    .setFileId(file.id())
+                    .setLength(file.flushPoint())
+                    .setIsOpen(file.isOpen())
+                    .setModificationTimeMillis(modificationMillis)
+                    .addAllRuns(runs)
+                    .build();
+            page.addFiles(entry);
+            pageBytes += entry.getSerializedSize();
+        }
+    }
+}
