@@ -40,6 +40,7 @@ public final class BenchmarkMain {
                 EditsCommand.class,
                 LeasesCommand.class,
                 AgingCommand.class,
+                PlacementCommand.class,
                 ChurnCommand.class,
                 RestartCommand.class,
                 ScaleCommand.FailoverCommand.class,

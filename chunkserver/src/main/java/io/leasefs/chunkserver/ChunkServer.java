@@ -194,6 +194,7 @@ public final class ChunkServer {
                 .setEndpoint(endpoint)
                 .setName(config.name())
                 .setFailureDomain(config.failureDomain())
+                .setDiskCount(volumes.getDiskCount())
                 .build();
         var commandProcessor =
                 new CommandProcessor(loop, volumes, replicaManager, copier, scrubber, pipelineService, grants);

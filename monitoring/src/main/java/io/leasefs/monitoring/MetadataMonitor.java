@@ -144,7 +144,7 @@ public final class MetadataMonitor implements NodeMonitor {
             for (int replicaCount = 0; replicaCount < counts.length; replicaCount++) {
                 samples.addGauge(
                         "cluster_chunks_at_risk",
-                        "Sealed chunks with fewer than three replicas. Three in one failure domain count as two.",
+                        "Sealed chunks with fewer than three replicas. Three in one zone count as two.",
                         counts[replicaCount],
                         "replicas",
                         Integer.toString(replicaCount));
@@ -169,6 +169,10 @@ public final class MetadataMonitor implements NodeMonitor {
         }
         samples.addGauge("cluster_running_copies", "Unfinished copy commands.", repair.getRunningCopyCount());
         samples.addCounter("cluster_copied_bytes", "The bytes of finished copies.", repair.getCopiedBytes());
+        samples.addGauge(
+                "cluster_misplaced_chunks",
+                "Chunks outside the replica sets, or needlessly in fewer than three zones.",
+                storage.getMisplacedChunkCount());
         samples.addGauge("cluster_stuck_recoveries", "Lease recoveries that wait.", storage.getStuckRecoveryCount());
         samples.addGauge("cluster_pending_deletes", "Unfinished replica deletions.", storage.getPendingDeleteCount());
         samples.addCounter("cluster_recoveries", "Started lease recoveries.", storage.getStartedRecoveryCount());

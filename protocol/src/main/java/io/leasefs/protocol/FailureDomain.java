@@ -3,15 +3,26 @@ package io.leasefs.protocol;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A path of nested failure domains, outermost first, such as {@code building-1/rack-7}. The servers of one domain can
  * fail together. A path of one level is a rack, and the empty path is the whole cluster.
  */
-public record FailureDomain(ImmutableList<String> levels) {
+public final class FailureDomain {
     public static final FailureDomain ROOT = new FailureDomain(ImmutableList.of());
 
     private static final Splitter LEVEL_SPLITTER = Splitter.on('/').omitEmptyStrings();
+
+    private final ImmutableList<String> levels;
+
+    /** Placement compares dozens of domains per chunk, and nearly all differ. */
+    private final int hashCode;
+
+    private FailureDomain(ImmutableList<String> levels) {
+        this.levels = levels;
+        hashCode = levels.hashCode();
+    }
 
     /** Accepts any text. Empty levels are ignored, so {@code /a//b/} equals {@code a/b}. */
     public static FailureDomain parse(String path) {
@@ -55,6 +66,16 @@ public record FailureDomain(ImmutableList<String> levels) {
     /** Returns whether {@code other} is this domain or lies within it. */
     public boolean contains(FailureDomain other) {
         return countSharedLevels(other) == levels.size();
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof FailureDomain domain && hashCode == domain.hashCode && levels.equals(domain.levels);
+    }
+
+    @Override
+    public int hashCode() {
+        return hashCode;
     }
 
     @Override

@@ -164,7 +164,8 @@ public final class RandomizedRun {
                         Duration.ofMillis(random.nextInt(3_000, 8_000)),
                         deadServerTimeout,
                         deadServerTimeout.multipliedBy(random.nextInt(1, 4)),
-                        TrashSettings.DEFAULT.withPeriod(Duration.ofSeconds(scheduler.drawElement(List.of(0, 3, 30))))),
+                        TrashSettings.DEFAULT.withPeriod(Duration.ofSeconds(scheduler.drawElement(List.of(0, 3, 30)))),
+                        scheduler.drawElement(List.of(0, 0, 1, 2, 4))),
                 new ChunkServerSettings(
                         Duration.ofSeconds(random.nextInt(5, 20)),
                         16 << 20,

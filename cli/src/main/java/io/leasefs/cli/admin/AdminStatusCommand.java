@@ -246,6 +246,7 @@ final class AdminStatusCommand extends ConnectedCommand {
                 .put("issued_copy_count", storage.getIssuedCopyCount())
                 .put("issued_delete_count", storage.getIssuedDeleteCount())
                 .put("moved_replica_count", storage.getMovedReplicaCount())
+                .put("misplaced_chunk_count", storage.getMisplacedChunkCount())
                 .buildOrThrow();
     }
 }

@@ -40,6 +40,7 @@ public final class NodeConfigFiles {
     public static final String PARTITION_HOLD_TIMEOUT = "partition.hold.timeout";
     public static final String TRASH_PERIOD = "trash.period";
     private static final String TRASH_MAX_FILES = "trash.max.files";
+    private static final String REPLICA_SETS = "replica.sets";
     private static final String IMAGE_THRESHOLD = "image.threshold";
     private static final String BACKUP_DIRECTORY = "backup.directory";
     private static final String BACKUP_INTERVAL = "backup.interval";
@@ -90,6 +91,10 @@ public final class NodeConfigFiles {
                     "bounds the memory of the trash: it holds this many deleted files, and this many expired"
                             + " ones, beside its largest tree. Beyond that, entries are [purged"
                             + " early](../guides/retention-and-trash.md#trash)"),
+            Setting.createValue(
+                    REPLICA_SETS,
+                    MetadataSettings.DEFAULT_REPLICA_SETS_PER_SERVER,
+                    "the mean number of [replica sets](../design/placement.md#replica-sets) per chunk server, up to 400. Fewer make a loss rarer and a repair slower. `0` places chunks on any servers"),
             Setting.createSize(
                     IMAGE_THRESHOLD,
                     MetadataNodeConfig.DEFAULT_IMAGE_THRESHOLD_BYTES,
@@ -236,7 +241,8 @@ public final class NodeConfigFiles {
                         file.getValue(
                                 TRASH_MAX_FILES,
                                 Long::parseLong,
-                                defaults.trash().maxFileCount())));
+                                defaults.trash().maxFileCount())),
+                file.getInteger(REPLICA_SETS, defaults.replicaSetsPerServer()));
     }
 
     /** Quotes or a trailing comment would otherwise become part of a stored identity. */

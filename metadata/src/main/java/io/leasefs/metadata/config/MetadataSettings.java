@@ -12,13 +12,19 @@ import java.time.Duration;
  * @param leaseTimeout lease clock time after which a silent session's leases are recovered
  * @param deadServerTimeout lease clock time after which a silent chunk server is declared dead
  * @param partitionHoldTimeout replaces {@code deadServerTimeout} while many servers are silent at once
+ * @param replicaSetsPerServer the mean number of replica sets that contain a server, or 0 to place chunks on any servers
  */
 public record MetadataSettings(
         long chunkSizeBytes,
         Duration leaseTimeout,
         Duration deadServerTimeout,
         Duration partitionHoldTimeout,
-        TrashSettings trash) {
+        TrashSettings trash,
+        int replicaSetsPerServer) {
+    /** journal/replica-sets.md compares other values. */
+    public static final int DEFAULT_REPLICA_SETS_PER_SERVER = 100;
+
+    public static final int MAX_REPLICA_SETS_PER_SERVER = 400;
     public static final long MIN_CHUNK_SIZE_BYTES = 64 << 10;
     public static final long MAX_CHUNK_SIZE_BYTES = Packets.MAX_CHUNK_BYTES;
 
@@ -33,6 +39,26 @@ public record MetadataSettings(
         checkTimeout("lease timeout", leaseTimeout);
         checkTimeout("dead server timeout", deadServerTimeout);
         checkTimeout("partition hold timeout", partitionHoldTimeout);
+        checkArgument(
+                replicaSetsPerServer >= 0 && replicaSetsPerServer <= MAX_REPLICA_SETS_PER_SERVER,
+                "replica sets per server must be between 0 and %s, got %s",
+                MAX_REPLICA_SETS_PER_SERVER,
+                replicaSetsPerServer);
+    }
+
+    public MetadataSettings(
+            long chunkSizeBytes,
+            Duration leaseTimeout,
+            Duration deadServerTimeout,
+            Duration partitionHoldTimeout,
+            TrashSettings trash) {
+        this(
+                chunkSizeBytes,
+                leaseTimeout,
+                deadServerTimeout,
+                partitionHoldTimeout,
+                trash,
+                DEFAULT_REPLICA_SETS_PER_SERVER);
     }
 
     public MetadataSettings(
@@ -41,7 +67,13 @@ public record MetadataSettings(
     }
 
     public MetadataSettings withTrash(TrashSettings newTrash) {
-        return new MetadataSettings(chunkSizeBytes, leaseTimeout, deadServerTimeout, partitionHoldTimeout, newTrash);
+        return new MetadataSettings(
+                chunkSizeBytes, leaseTimeout, deadServerTimeout, partitionHoldTimeout, newTrash, replicaSetsPerServer);
+    }
+
+    public MetadataSettings withReplicaSetsPerServer(int count) {
+        return new MetadataSettings(
+                chunkSizeBytes, leaseTimeout, deadServerTimeout, partitionHoldTimeout, trash, count);
     }
 
     private static void checkTimeout(String name, Duration timeout) {

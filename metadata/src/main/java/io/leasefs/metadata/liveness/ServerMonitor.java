@@ -203,7 +203,7 @@ public final class ServerMonitor {
             return;
         }
         if (registration != null
-                && (registration.getIsDead() ? !stream.isReportComplete() : matchesHello(registration, hello))) {
+                && (registration.getIsDead() ? !stream.isReportComplete() : matchesServer(registration, server))) {
             return;
         }
         ChunkServerRecord nameOwner = registrations.findServerByName(hello.getName());
@@ -217,14 +217,17 @@ public final class ServerMonitor {
                 .setStorageId(server.getStorageId())
                 .setName(hello.getName())
                 .setAddress(hello.getEndpoint().getAddress())
-                .setFailureDomain(hello.getFailureDomain());
+                .setFailureDomain(hello.getFailureDomain())
+                .setDiskCount(server.getDiskCountToRegister());
         if (proposeOnce(hello.getName(), Edit.newBuilder().setRegisterServer(record))) {
             LOG.info("Registering chunk server {} at {}", record.getName(), record.getAddress());
         }
     }
 
-    private static boolean matchesHello(ChunkServerRecord registration, ServerHello hello) {
+    private static boolean matchesServer(ChunkServerRecord registration, ServerState server) {
+        ServerHello hello = server.getHello();
         return registration.getName().equals(hello.getName())
+                && registration.getDiskCount() == server.getDiskCountToRegister()
                 && registration.getAddress().equals(hello.getEndpoint().getAddress())
                 && registration.getFailureDomain().equals(hello.getFailureDomain());
     }

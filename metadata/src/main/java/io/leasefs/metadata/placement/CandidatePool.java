@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A selection takes the lowest penalty among at most {@value #MAX_SAMPLE_COUNT} random samples, and stops at the
  * second server without a penalty. Load and free space break ties, so this is a choice of two: it evens out load
- * without sending every request between two heartbeats to one server. Samples are uniform over the servers at
+ * without sending every request between two heartbeats to one server. Samples are uniform over the disks at
  * first and then over the racks and the zones in turn, which finds a small domain beside a large one. A pool with at most
  * {@value #MAX_SAMPLE_COUNT} servers is sampled without replacement, so its result has the lowest penalty of all.
  */
@@ -31,9 +31,14 @@ final class CandidatePool<C extends PlacementCandidate> {
     private final List<C> candidates;
     private final List<List<C>> racks;
     private final List<List<C>> zones;
+    private final int maxDiskCount;
 
     CandidatePool(List<C> candidates, Topology topology) {
         this.candidates = new ArrayList<>(candidates);
+        maxDiskCount = candidates.stream()
+                .mapToInt(PlacementCandidate::getDiskCount)
+                .max()
+                .orElse(1);
         racks = groupCandidates(PlacementCandidate::getFailureDomain);
         zones = groupCandidates(candidate -> topology.getZone(candidate.getFailureDomain()));
     }
@@ -69,12 +74,23 @@ final class CandidatePool<C extends PlacementCandidate> {
     private C sampleCandidate(RandomGenerator random, int sampleIndex) {
         if (candidates.size() <= MAX_SAMPLE_COUNT) {
             // One step of a Fisher-Yates shuffle.
-            Collections.swap(candidates, sampleIndex, random.nextInt(sampleIndex, candidates.size()));
+            Collections.swap(candidates, sampleIndex, drawIndex(random, candidates, sampleIndex));
             return candidates.get(sampleIndex);
         }
         List<List<C>> domains = sampleIndex % 2 == 0 ? racks : zones;
         List<C> group = sampleIndex < UNIFORM_SAMPLE_COUNT ? candidates : domains.get(random.nextInt(domains.size()));
-        return group.get(random.nextInt(group.size()));
+        return group.get(drawIndex(random, group, 0));
+    }
+
+    /** Draws an index from {@code startIndex} on, in proportion to the servers' disks, by rejection sampling. */
+    private int drawIndex(RandomGenerator random, List<C> group, int startIndex) {
+        while (true) {
+            int index = random.nextInt(startIndex, group.size());
+            int diskCount = group.get(index).getDiskCount();
+            if (diskCount >= maxDiskCount || random.nextInt(maxDiskCount) < diskCount) {
+                return index;
+            }
+        }
     }
 
     static double computeCost(PlacementCandidate candidate) {

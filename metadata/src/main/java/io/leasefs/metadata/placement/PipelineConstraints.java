@@ -18,6 +18,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Ranks the servers for one writer's next pipeline. Each penalty outweighs all lower ones together. */
 final class PipelineConstraints {
+    /** The penalties that only keep a writer's pipelines apart. They never justify leaving a replica set. */
+    static final int PREFERENCE_PENALTIES = (1 << 4) - 1;
+
+    /** Ranks a member of a replica set that cannot store a new replica. */
+    static final int ABSENT_PENALTY = 1 << 17;
+
     private static final int CUT_OFF_PENALTY = 1 << 16;
     private static final int HUNG_PENALTY = 1 << 15;
     private static final int SUSPECT_PENALTY = 1 << 14;

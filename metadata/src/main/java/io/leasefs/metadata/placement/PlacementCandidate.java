@@ -12,7 +12,12 @@ public interface PlacementCandidate {
     /** Returns the usage in the server's last heartbeat. */
     ServerUsage getUsage();
 
-    /** Returns the load on the server's disks, in units of one open replica. See {@link WriteLoads}. */
+    /** Returns the number of disks, to which the server's share of new replicas is proportional. */
+    default int getDiskCount() {
+        return 1;
+    }
+
+    /** Returns the load on each of the server's disks, in units of one open replica. See {@link WriteLoads}. */
     double getWriteLoad();
 
     /** Returns whether the server reports that every disk with space is slow or hung. */

@@ -4,11 +4,13 @@ import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.protocol.FailureDomain;
 import io.leasefs.protocol.Protocols;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The failure domains of the registered chunk servers. Immutable.
@@ -20,7 +22,14 @@ public final class Topology {
     /** Three distinct zones are required only if that loads no server with more than this multiple of its share. */
     private static final double MAX_ZONE_OVERLOAD = 1.5;
 
+    private static final int MAX_DISK_COUNT = 256;
+
     private final Long2ObjectOpenHashMap<FailureDomain> domainsByStorageId = new Long2ObjectOpenHashMap<>();
+    private final List<ChunkServerRecord> members;
+
+    /** The servers in service, and the dead ones that may return. */
+    private final int expectedServerCount;
+
     private final int zoneDepth;
     private final boolean hasSeveralDomains;
     private final boolean hasNestedDomains;
@@ -38,14 +47,16 @@ public final class Topology {
                 .filter(server -> server.getDecommissionId() == 0)
                 .map(server -> getDomain(server.getStorageId()))
                 .toList();
-        List<ChunkServerRecord> members = servers.stream()
+        expectedServerCount = expectedDomains.size();
+        members = servers.stream()
                 .filter(server -> server.getDecommissionId() == 0 && !server.getIsDead())
                 .toList();
         List<FailureDomain> domains =
                 members.stream().map(server -> getDomain(server.getStorageId())).toList();
         zoneDepth = FailureDomain.findCommonAncestor(domains).getDepth() + 1;
         Map<FailureDomain, Long> weightsByZone = new HashMap<>();
-        members.forEach(server -> weightsByZone.merge(getZone(getDomain(server.getStorageId())), 1L, Long::sum));
+        members.forEach(server ->
+                weightsByZone.merge(getZone(getDomain(server.getStorageId())), (long) getDiskCount(server), Long::sum));
         hasSeveralDomains = weightsByZone.size() > 1;
         hasNestedDomains = domains.stream().anyMatch(domain -> domain.getDepth() > zoneDepth);
         requiresDistinctZones = hasNestedDomains && allowsDistinctZones(weightsByZone.values());
@@ -67,6 +78,41 @@ public final class Topology {
             }
         }
         return true;
+    }
+
+    /** Returns the number of disks by which a server is weighed. */
+    public static int getDiskCount(ChunkServerRecord server) {
+        return Math.clamp(server.getDiskCount(), 1, MAX_DISK_COUNT);
+    }
+
+    /**
+     * Returns the layout of the replica sets, or null if the cluster is too small: with few more servers than
+     * {@code setsPerServer}, each shares chunks with most others anyway.
+     */
+    public ReplicaSets.@Nullable Layout createSetLayout(int setsPerServer) {
+        if (setsPerServer == 0
+                || 4L * expectedServerCount < 5L * setsPerServer
+                || members.size() < Protocols.REPLICA_COUNT) {
+            return null;
+        }
+        Map<FailureDomain, Integer> rackNumbers = new HashMap<>();
+        Map<FailureDomain, Integer> zoneNumbers = new HashMap<>();
+        List<ReplicaSets.Member> setMembers = new ArrayList<>();
+        for (ChunkServerRecord server : members) {
+            FailureDomain rack = getDomain(server.getStorageId());
+            setMembers.add(new ReplicaSets.Member(
+                    server.getStorageId(),
+                    rackNumbers.computeIfAbsent(rack, _ -> setMembers.size()),
+                    zoneNumbers.computeIfAbsent(getZone(rack), _ -> setMembers.size()),
+                    getDiskCount(server)));
+        }
+        int maxPerZone = hasSeveralDomains ? Protocols.REPLICA_COUNT - 1 : Protocols.REPLICA_COUNT;
+        return new ReplicaSets.Layout(
+                setMembers,
+                Math.ceilDiv(expectedServerCount * setsPerServer, Protocols.REPLICA_COUNT),
+                Protocols.REPLICA_COUNT,
+                Math.ceilDiv(Protocols.REPLICA_COUNT, rackNumbers.size()),
+                requiresDistinctZones ? 1 : maxPerZone);
     }
 
     /** Returns the domain of a registered server, or {@link FailureDomain#ROOT}. */

@@ -22,10 +22,11 @@ public final class WriteLoads {
     private WriteLoads() {}
 
     /** {@code assignedReplicaCount} counts the replicas that were placed on the server after {@code usage}. */
-    public static double computeLoad(ServerUsage usage, int assignedReplicaCount) {
-        double load = Integer.toUnsignedLong(usage.getReceivingReplicaCount())
-                + assignedReplicaCount
-                + Math.max(0, usage.getWriteBytesPerSecond()) / BYTES_PER_SECOND_PER_REPLICA;
+    public static double computeLoad(ServerUsage usage, int assignedReplicaCount, int diskCount) {
+        double workingDiskCount = Math.max(1, diskCount - usage.getFailedDisksCount());
+        double load =
+                (Integer.toUnsignedLong(usage.getReceivingReplicaCount()) + assignedReplicaCount) / workingDiskCount
+                        + Math.max(0, usage.getWriteBytesPerSecond()) / BYTES_PER_SECOND_PER_REPLICA;
         double latencyFactor = Math.max(1, usage.getWriteLatencyNanos() / MIN_LATENCY_NANOS);
         double share =
                 usage.hasUptimeNanos() ? Math.clamp(usage.getUptimeNanos() / RAMP_UP_NANOS, INITIAL_SHARE, 1) : 1;

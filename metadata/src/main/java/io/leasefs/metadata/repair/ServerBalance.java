@@ -1,5 +1,6 @@
 package io.leasefs.metadata.repair;
 
+import io.leasefs.metadata.placement.ReplicaPlacer;
 import io.leasefs.metadata.report.ServerState;
 
 /**
@@ -57,6 +58,7 @@ final class ServerBalance {
         return excessCount > 0
                 && target.deficitCount > 0
                 && (isOverloaded() || target.isUnderloaded())
-                && target.server.getAvailableFraction() > server.getAvailableFraction() - TOLERATED_FRACTION;
+                && target.server.getAvailableFraction()
+                        > server.getAvailableFraction() - ReplicaPlacer.TOLERATED_FILL_DIFFERENCE;
     }
 }

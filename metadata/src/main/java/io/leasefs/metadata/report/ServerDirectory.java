@@ -3,6 +3,7 @@ package io.leasefs.metadata.report;
 import io.leasefs.metadata.namespace.ChunkServerTable;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.placement.ReplicaPlacer;
+import io.leasefs.metadata.placement.ReplicaSets;
 import io.leasefs.metadata.placement.Topology;
 import io.leasefs.protocol.FailureDomain;
 import io.leasefs.protocol.runtime.Connection;
@@ -34,6 +35,7 @@ public final class ServerDirectory {
 
     private @Nullable BitSet responsiveMemberSlots;
     private @Nullable Topology topology;
+    private @Nullable ReplicaSets replicaSets;
     private Set<Long> suspendedStorageIds = Set.of();
 
     public ServerDirectory(MetadataState state, long chunkSizeBytes, Duration offlineDiskTimeout, LocationStore store) {
@@ -100,7 +102,8 @@ public final class ServerDirectory {
                                     && !isSuspended(server)
                                     && hasSpace(server))
                             .toList(),
-                    getTopology());
+                    getTopology(),
+                    replicaSets);
         }
         return placer;
     }
@@ -110,6 +113,11 @@ public final class ServerDirectory {
             topology = new Topology(registrations.getServers());
         }
         return topology;
+    }
+
+    void setReplicaSets(@Nullable ReplicaSets sets) {
+        replicaSets = sets;
+        placer = null;
     }
 
     BitSet getResponsiveMemberSlots() {

@@ -2,8 +2,10 @@ package io.leasefs.metadata.report;
 
 import io.leasefs.metadata.namespace.ChunkServerTable;
 import io.leasefs.metadata.placement.PlacementCandidate;
+import io.leasefs.metadata.placement.Topology;
 import io.leasefs.metadata.placement.WriteLoads;
 import io.leasefs.metadata.wire.ChunkServerRecord;
+import io.leasefs.protocol.ClusterVersions;
 import io.leasefs.protocol.FailureDomain;
 import io.leasefs.protocol.wire.ServerEndpoint;
 import io.leasefs.protocol.wire.ServerHello;
@@ -143,7 +145,19 @@ public final class ServerState implements PlacementCandidate {
 
     @Override
     public double getWriteLoad() {
-        return WriteLoads.computeLoad(usage, assignedReplicaCount);
+        return WriteLoads.computeLoad(usage, assignedReplicaCount, getDiskCount());
+    }
+
+    @Override
+    public int getDiskCount() {
+        return registration == null ? 1 : Topology.getDiskCount(registration);
+    }
+
+    /** Returns the {@code disk_count} to log. It is 0 during an upgrade, because servers of release 0.3.0 report none. */
+    public int getDiskCountToRegister() {
+        return hello.getDiskCount() > 1 && clusterVersion.getAsInt() >= ClusterVersions.VERSION_1
+                ? hello.getDiskCount()
+                : 0;
     }
 
     @Override

@@ -12,6 +12,7 @@ import io.leasefs.metadata.report.FlushTracker;
 import io.leasefs.metadata.report.LocationStore;
 import io.leasefs.metadata.report.LocationSweeper;
 import io.leasefs.metadata.report.ReplicaIndex;
+import io.leasefs.metadata.report.ReplicaSetUpdater;
 import io.leasefs.metadata.report.ReportListener;
 import io.leasefs.metadata.report.ReportReceiver;
 import io.leasefs.metadata.report.ServerDirectory;
@@ -56,6 +57,7 @@ public final class StorageManager {
     private final FlushTracker flushTracker;
     private final RecordingMonitor recordingMonitor;
     private final LocationSweeper sweeper;
+    private final ReplicaSetUpdater replicaSetUpdater;
     private final LocationReader locationReader;
     private final PipelineAllocator allocator;
     private final PacedWork trackedChunkVisits;
@@ -79,6 +81,7 @@ public final class StorageManager {
         replicas = new ReplicaIndex(state, directory, locations);
         receiver = new ReportReceiver(loop, workerPool, state, directory, replicas);
         sweeper = new LocationSweeper(loop, workerPool, directory, replicas);
+        replicaSetUpdater = new ReplicaSetUpdater(loop, workerPool, directory, settings.replicaSetsPerServer());
         locationReader = new LocationReader(replicas);
         allocator = new PipelineAllocator(directory, settings.chunkSizeBytes());
         trackedChunkVisits = new PacedWork(loop, this::visitTrackedChunks);
@@ -201,6 +204,7 @@ public final class StorageManager {
         tickTimer = loop.schedule(TICK_INTERVAL_NANOS, this::runTick);
         receiver.advanceClock(clock.advanceClock());
         sweeper.startPendingSweep();
+        replicaSetUpdater.startPendingUpdate();
         advanceTrackedPass();
     }
 

@@ -12,6 +12,7 @@ final class FakeServer implements PlacementCandidate {
     final long storageId;
     final String domain;
     int writeLoad;
+    int diskCount = 1;
     ServerUsage usage = ServerUsage.getDefaultInstance();
     double availableFraction = 1;
 
@@ -31,7 +32,7 @@ final class FakeServer implements PlacementCandidate {
     }
 
     static ReplicaPlacer<FakeServer> createPlacer(List<FakeServer> servers) {
-        return new ReplicaPlacer<>(servers, createTopology(servers));
+        return new ReplicaPlacer<>(servers, createTopology(servers), null);
     }
 
     static Topology createTopology(List<FakeServer> servers) {
@@ -39,6 +40,7 @@ final class FakeServer implements PlacementCandidate {
                 .map(server -> ChunkServerRecord.newBuilder()
                         .setStorageId(server.storageId)
                         .setFailureDomain(server.domain)
+                        .setDiskCount(server.diskCount)
                         .build())
                 .toList());
     }
@@ -58,8 +60,13 @@ final class FakeServer implements PlacementCandidate {
     }
 
     @Override
+    public int getDiskCount() {
+        return diskCount;
+    }
+
+    @Override
     public double getWriteLoad() {
-        return WriteLoads.computeLoad(usage, writeLoad);
+        return WriteLoads.computeLoad(usage, writeLoad, diskCount);
     }
 
     @Override

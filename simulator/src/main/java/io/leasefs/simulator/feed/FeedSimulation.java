@@ -51,6 +51,7 @@ final class FeedSimulation {
     record Options(
             int serverCount,
             int zoneCount,
+            int replicaSetsPerServer,
             double loadFactor,
             boolean hasVirtualMachines,
             boolean isBurst,
@@ -98,7 +99,9 @@ final class FeedSimulation {
                         .withServerCounts(3, options.serverCount)
                         .withLayout(1, 6)
                         .withZoneCount(options.zoneCount)
-                        .withSettings(settings, ClusterOptions.DEFAULT.chunkServerSettings()));
+                        .withSettings(
+                                settings.withReplicaSetsPerServer(options.replicaSetsPerServer),
+                                ClusterOptions.DEFAULT.chunkServerSettings()));
         scheduler = cluster.getScheduler();
     }
 

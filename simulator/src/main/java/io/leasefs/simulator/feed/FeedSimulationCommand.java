@@ -2,6 +2,7 @@ package io.leasefs.simulator.feed;
 
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
+import io.leasefs.metadata.config.MetadataSettings;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.slf4j.LoggerFactory;
@@ -24,6 +25,9 @@ public final class FeedSimulationCommand implements Runnable {
 
     @Option(names = "--zones", paramLabel = "COUNT", description = "The zones that contain those domains.")
     private int zoneCount;
+
+    @Option(names = "--replica-sets", paramLabel = "COUNT", description = "The setting replica.sets.")
+    private int replicaSetsPerServer = MetadataSettings.DEFAULT_REPLICA_SETS_PER_SERVER;
 
     @Option(names = "--load", paramLabel = "FACTOR", description = "The feeds, as a multiple of 3.6 per server.")
     private double loadFactor = 1;
@@ -62,7 +66,13 @@ public final class FeedSimulationCommand implements Runnable {
                 "%-24s %7s %7s %9s %8s %8s %14s %13s%n",
                 "fault", "p50 ms", "p99 ms", "p99.9 ms", "max ms", "copies", "chunks/feed/h", "calls/feed/h");
         var options = new FeedSimulation.Options(
-                serverCount, zoneCount, loadFactor, hasVirtualMachines, isBurst, hasOnlyFastestFeed);
+                serverCount,
+                zoneCount,
+                replicaSetsPerServer,
+                loadFactor,
+                hasVirtualMachines,
+                isBurst,
+                hasOnlyFastestFeed);
         for (FeedFault fault : faults) {
             var total = new FeedSimulation.Result();
             LongStream.rangeClosed(1, Math.max(1, seedCount))

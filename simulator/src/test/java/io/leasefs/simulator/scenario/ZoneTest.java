@@ -109,6 +109,19 @@ class ZoneTest extends ScenarioFixture {
     }
 
     @Test
+    void spreadsChunksOverThreeZonesAgainAfterOneReturns() throws IOException {
+        listChunkServers("zone-1").forEach(SimulatedNode::pauseProcess);
+        runForSeconds(5);
+        writeFile(PATH, 10 * CHUNK_BYTES);
+        assertThat(countZonesOfChunks(PATH)).containsOnly(2L);
+
+        listChunkServers("zone-1").forEach(SimulatedNode::resumeProcess);
+        runForSeconds(630);
+
+        assertThat(countZonesOfChunks(PATH)).containsOnly(3L);
+    }
+
+    @Test
     void keepsTwoZonesThroughRepairAndRebalancing() throws IOException {
         startCluster(ClusterOptions.DEFAULT.withServerCounts(3, 8).withZoneCount(2));
         writeFile(PATH, 40 * CHUNK_BYTES);

@@ -84,6 +84,27 @@ class AdminCommandTest {
     }
 
     @Test
+    void warnsOfMetadataMajorityAndServicesWholeZone() throws Exception {
+        cluster = TestCluster.startCluster(ClusterSettings.DEFAULT.withZoneCount(2));
+        cluster.writeFile("/file", CONTENT, 1000);
+        JsonNode status = runAdmin("status", "--json").parseJson();
+        assertThat(status.get("chunk_servers").findValuesAsText("failure_domain"))
+                .contains("zone-1/chunk-1", "zone-2/chunk-2", "zone-1/chunk-3");
+        assertThat(status.findValuesAsText("kind")).contains("metadata_majority_in_one_zone");
+
+        runAdmin("maintenance", "start", "zone-2").assertSuccess();
+        List<LocalNode> servers = cluster.nodes().getChunkServers();
+        List<LocalNode> zone = List.of(servers.get(1), servers.get(3), servers.get(5));
+        LocalCluster.killNodes(zone);
+        assertThat(cluster.verifyFile("/file", CONTENT)).isEqualTo(1000);
+        for (LocalNode server : zone) {
+            cluster.nodes().startNode(server);
+        }
+
+        assertThat(runAdmin("maintenance", "end").assertSuccess().getText()).contains("zone-2 is in service");
+    }
+
+    @Test
     void acceptsDataLossOfFileThatIsStuckInRecovery() throws Exception {
         cluster = TestCluster.startCluster(
                 ClusterSettings.DEFAULT.withMetadataServerCount(1).withChunkServerCount(3));
