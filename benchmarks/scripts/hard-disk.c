@@ -3,6 +3,10 @@
 //   cc -O2 -shared -fPIC hard-disk.c -o hard-disk.so
 // HARD_DISK_DIRECTORY is the absolute path of that directory. HARD_DISK_CONTROL names a file of one byte, which
 // multiplies the seek time and may change at any moment. While the byte is 0, the disk hangs.
+// A direct write of a replica's file is served at once, with a seek unless it continues the previous request. Other writes are charged at the next sync.
+// HARD_DISK_OVERWRITE_SEEKS, if set, is the number of seeks in the sync of a journal that has not grown.
+// JOURNAL_DISK_DIRECTORY, if set, is the directory of an SSD with a queue of its own, on which a sync costs 0.5 ms.
+// JOURNAL_DISK_BYTES_PER_MICRO is the rate of its reads and writes together, by default 500.
 // HARD_DISK_COUNTER, if set, names a file with a native 64-bit integer, to which the size of each write is added.
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -16,13 +20,21 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/uio.h>
 #include <time.h>
 #include <unistd.h>
 
 enum { SEEK_NANOS = 6700000, SEEKS_PER_SYNC = 3, BYTES_PER_MICRO = 157, SECOND_NANOS = 1000000000 };
 
-static const char *directory;
+enum { JOURNAL_DISK_SYNC_NANOS = 500000 };
+
+// A file on neither disk, on the SSD, or on the hard disk.
+enum file_kind { UNMODELLED, ON_JOURNAL_DISK, LOCAL_JOURNAL, LOG_SEGMENT, OTHER_FILE };
+
+static const char *directory, *journal_directory;
+static long overwrite_seek_count = SEEKS_PER_SYNC, journal_bytes_per_micro = 500;
+static atomic_long journal_queue_end_nanos, journal_dirty_bytes, synced_journal_size, sequential_position = -1;
 static const volatile unsigned char *seek_factor;
 static atomic_long queue_end_nanos, dirty_bytes, *written_bytes;
 
@@ -34,6 +46,9 @@ __attribute__((constructor)) static void attach_disk(void) {
     seek_factor = mmap(NULL, 1, PROT_READ, MAP_SHARED, control, 0);
     if (seek_factor == MAP_FAILED) err(2, "%s", control_path);
     close(control);
+    journal_directory = getenv("JOURNAL_DISK_DIRECTORY");
+    if (getenv("HARD_DISK_OVERWRITE_SEEKS")) overwrite_seek_count = atol(getenv("HARD_DISK_OVERWRITE_SEEKS"));
+    if (getenv("JOURNAL_DISK_BYTES_PER_MICRO")) journal_bytes_per_micro = atol(getenv("JOURNAL_DISK_BYTES_PER_MICRO"));
     const char *counter_path = getenv("HARD_DISK_COUNTER");
     if (counter_path) {
         int counter = open(counter_path, O_RDWR);
@@ -43,52 +58,89 @@ __attribute__((constructor)) static void attach_disk(void) {
     }
 }
 
-static bool is_on_disk(int descriptor) {
-    char descriptor_path[32], target[PATH_MAX];
-    sprintf(descriptor_path, "/proc/self/fd/%d", descriptor);
-    ssize_t prefix_length = strlen(directory);
-    return readlink(descriptor_path, target, sizeof target) >= prefix_length && !memcmp(target, directory, prefix_length);
+static bool has_prefix(const char *text, const char *prefix) { return prefix && !strncmp(text, prefix, strlen(prefix)); }
+
+static enum file_kind classify_file(int file) {
+    char descriptor_path[32], target[PATH_MAX] = "";
+    sprintf(descriptor_path, "/proc/self/fd/%d", file);
+    if (readlink(descriptor_path, target, sizeof target - 1) < 0) return UNMODELLED;
+    if (has_prefix(target, journal_directory)) return ON_JOURNAL_DISK;
+    if (!has_prefix(target, directory)) return UNMODELLED;
+    return strstr(target, ".journal") ? LOCAL_JOURNAL : strstr(target, ".segment") ? LOG_SEGMENT : OTHER_FILE;
 }
 
-// Appends a request to the queue, and sleeps until the disk has served it.
-static void serve_request(long seek_count, long byte_count) {
-    long factor;
-    while ((factor = *seek_factor) == 0) usleep(5000);
+// Appends a request to a queue, and sleeps until the device has served it.
+static void wait_in_queue(atomic_long *queue_end, long service_nanos) {
     struct timespec now;
     clock_gettime(CLOCK_MONOTONIC, &now);
-    long arrival_nanos = now.tv_sec * SECOND_NANOS + now.tv_nsec, previous_nanos = queue_end_nanos, end_nanos;
+    long arrival_nanos = now.tv_sec * SECOND_NANOS + now.tv_nsec, previous_nanos = *queue_end, end_nanos;
     do {
-        end_nanos = previous_nanos > arrival_nanos ? previous_nanos : arrival_nanos;
-        end_nanos += seek_count * factor * SEEK_NANOS + byte_count * 1000 / BYTES_PER_MICRO;
-    } while (!atomic_compare_exchange_weak(&queue_end_nanos, &previous_nanos, end_nanos));
+        end_nanos = (previous_nanos > arrival_nanos ? previous_nanos : arrival_nanos) + service_nanos;
+    } while (!atomic_compare_exchange_weak(queue_end, &previous_nanos, end_nanos));
     struct timespec end = {end_nanos / SECOND_NANOS, end_nanos % SECOND_NANOS};
     while (clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &end, NULL) == EINTR) continue;
 }
 
-static void charge_read(long byte_count) { serve_request(1, byte_count); }
-
-static void charge_write(long byte_count) {
-    dirty_bytes += byte_count;
-    if (written_bytes) *written_bytes += byte_count;
+// `end_position` identifies where a direct write leaves the head, and is -1 for any other request.
+static void serve_request(long seek_count, long byte_count, long end_position) {
+    long factor;
+    while ((factor = *seek_factor) == 0) usleep(5000);
+    if (atomic_exchange(&sequential_position, end_position) == end_position - byte_count && end_position >= 0) seek_count = 0;
+    wait_in_queue(&queue_end_nanos, seek_count * factor * SEEK_NANOS + byte_count * 1000 / BYTES_PER_MICRO);
 }
 
-static void charge_sync(long unused) { serve_request(SEEKS_PER_SYNC, atomic_exchange(&dirty_bytes, 0)); }
+static void serve_journal_request(long fixed_nanos, long byte_count) {
+    wait_in_queue(&journal_queue_end_nanos, fixed_nanos + byte_count * 1000 / journal_bytes_per_micro);
+}
 
-// Defines NAME to call the C library's function, and then CHARGE with its result if it succeeded on the disk.
-#define INTERCEPT(type, name, charge, parameters, arguments)     \
-    type name parameters {                                       \
-        static type(*original) parameters;                       \
-        if (!original) original = dlsym(RTLD_NEXT, #name);       \
-        type result = original arguments;                        \
-        if (result >= 0 && is_on_disk(file)) charge(result);     \
-        return result;                                           \
+static void charge_read(int file, enum file_kind kind, long byte_count, long position) {
+    if (kind == ON_JOURNAL_DISK) {
+        serve_journal_request(0, byte_count);
+    } else {
+        serve_request(1, byte_count, -1);
+    }
+}
+
+static void charge_write(int file, enum file_kind kind, long byte_count, long position) {
+    if (kind == ON_JOURNAL_DISK) {
+        journal_dirty_bytes += byte_count;
+        return;
+    }
+    if (written_bytes) *written_bytes += byte_count;
+    struct stat status;
+    if (kind == OTHER_FILE && byte_count > 0 && (fcntl(file, F_GETFL) & O_DIRECT) && !fstat(file, &status)) {
+        serve_request(1, byte_count, (long)(status.st_ino & 0xFFFFFF) << 32 | (position + byte_count));
+    } else {
+        dirty_bytes += byte_count;
+    }
+}
+
+static void charge_sync(int file, enum file_kind kind, long unused_count, long unused_position) {
+    if (kind == ON_JOURNAL_DISK) {
+        serve_journal_request(JOURNAL_DISK_SYNC_NANOS, atomic_exchange(&journal_dirty_bytes, 0));
+        return;
+    }
+    struct stat status;
+    bool is_overwrite = kind == LOCAL_JOURNAL && !fstat(file, &status) && atomic_exchange(&synced_journal_size, status.st_size) == status.st_size;
+    serve_request(is_overwrite ? overwrite_seek_count : SEEKS_PER_SYNC, atomic_exchange(&dirty_bytes, 0), -1);
+}
+
+// Defines NAME to call the C library's function, and then CHARGE with its result if it succeeded on a modelled device.
+#define INTERCEPT(type, name, charge, position, parameters, arguments)          \
+    type name parameters {                                                      \
+        static type(*original) parameters;                                      \
+        if (!original) original = dlsym(RTLD_NEXT, #name);                      \
+        type result = original arguments;                                       \
+        enum file_kind kind = result >= 0 ? classify_file(file) : UNMODELLED;   \
+        if (kind != UNMODELLED) charge(file, kind, result, position);           \
+        return result;                                                          \
     }
 
-INTERCEPT(ssize_t, pread64, charge_read, (int file, void *bytes, size_t size, off64_t at), (file, bytes, size, at))
-INTERCEPT(ssize_t, pwrite64, charge_write, (int file, const void *bytes, size_t size, off64_t at), (file, bytes, size, at))
-INTERCEPT(ssize_t, writev, charge_write, (int file, const struct iovec *parts, int count), (file, parts, count))
-INTERCEPT(int, fsync, charge_sync, (int file), (file))
-INTERCEPT(int, fdatasync, charge_sync, (int file), (file))
+INTERCEPT(ssize_t, pread64, charge_read, at, (int file, void *bytes, size_t size, off64_t at), (file, bytes, size, at))
+INTERCEPT(ssize_t, pwrite64, charge_write, at, (int file, const void *bytes, size_t size, off64_t at), (file, bytes, size, at))
+INTERCEPT(ssize_t, writev, charge_write, 0, (int file, const struct iovec *parts, int count), (file, parts, count))
+INTERCEPT(int, fsync, charge_sync, 0, (int file), (file))
+INTERCEPT(int, fdatasync, charge_sync, 0, (int file), (file))
 
 // No page is ever cached, so every read goes through pread64.
 int mincore(void *start, size_t length, unsigned char *residency) {

@@ -102,6 +102,9 @@ class Plan:
     population: Population | None
     # The order in which files are deleted to keep aged disks 90% full, which is oldest or random. None leaves them empty.
     aging_order: str | None = None
+    has_journal_directory: bool = False
+    # Further settings of the chunk servers.
+    chunk_settings: dict[str, str] | None = None
 
     def list_periods(self) -> list[dict[str, Any]]:
         """Returns the periods. Their `start_seconds` count from the end of the warm-up."""
@@ -277,7 +280,7 @@ class Plan:
                     "chunk.size": f"{round(CHUNK_KIB * self.rate_scale)}KiB",
                     **({"dead.server.timeout": "30s", "partition.hold.timeout": "30s"} if has_short_timeouts else {}),
                 },
-                "chunk": {"credentials.directory": f"{credentials}/chunk-server"},
+                "chunk": {"credentials.directory": f"{credentials}/chunk-server", **(self.chunk_settings or {})},
                 "client": {"tls.ca.file": f"{credentials}/ca.crt", "token.file": f"{credentials}/root.token"},
             },
             "java_options": {
@@ -295,6 +298,7 @@ class Plan:
             ],
             "faults": [fault for fault in self.list_faults() if fault["action"] not in skipped_actions],
             "disk_model": disk_model and str(disk_model),
+            "has_journal_directory": self.has_journal_directory,
             "evicts_page_cache": disk_model is None,
             "cached_periods": [period for period in saturated_periods if period["name"] == "cached-reads"],
         }

@@ -16,6 +16,7 @@ import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.chunkserver.store.StoredReplica;
 import io.leasefs.chunkserver.transfer.ReplicaCopier;
 import io.leasefs.chunkserver.transfer.Scrubber;
+import io.leasefs.chunkserver.volume.JournalDirectory;
 import io.leasefs.chunkserver.volume.ReplicaStores;
 import io.leasefs.chunkserver.volume.StorageFormatter;
 import io.leasefs.chunkserver.volume.VolumeSet;
@@ -66,7 +67,10 @@ public final class ChunkServer {
 
     private record Services(PipelineService pipelines, ReadService reads, ReportService reports) {}
 
-    /** @param readLoops not empty; may include {@code loop} */
+    /**
+     * @param readLoops not empty; may include {@code loop}
+     * @param journalDisks the journal directory with separate threads for each of {@code disks}, or empty if there is none
+     */
     public ChunkServer(
             EventLoop loop,
             List<EventLoop> readLoops,
@@ -74,6 +78,7 @@ public final class ChunkServer {
             Network network,
             ByteBufAllocator allocator,
             List<AttachedDisk> disks,
+            List<AttachedDisk> journalDisks,
             ChunkServerConfig config,
             ChunkServerSettings settings,
             GrantSigner grantSigner) {
@@ -91,6 +96,7 @@ public final class ChunkServer {
                 new ReplicaStores(
                         loop,
                         allocator,
+                        new JournalDirectory(disks, journalDisks, settings.journalBytes()),
                         MAX_OPEN_REPLICA_FILES / disks.size(),
                         settings.maxSegmentBytes(),
                         settings.compactionMode()));

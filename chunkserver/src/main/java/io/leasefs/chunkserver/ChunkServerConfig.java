@@ -3,6 +3,7 @@ package io.leasefs.chunkserver;
 import io.leasefs.chunkserver.store.StoreType;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The identity and location of one chunk server.
@@ -11,6 +12,7 @@ import java.util.List;
  * @param address the {@code host:port} at which peers reach the server
  * @param failureDomain servers that can fail together, such as those of one rack, share this value
  * @param dataDirectories one per disk; only {@link ChunkServerNode} uses them
+ * @param journalDirectory null if each disk holds its own journal
  * @param storeType the layout of a disk that is formatted now; a formatted disk keeps its own
  */
 public record ChunkServerConfig(
@@ -20,6 +22,7 @@ public record ChunkServerConfig(
         String failureDomain,
         List<String> metadataAddresses,
         List<Path> dataDirectories,
+        @Nullable Path journalDirectory,
         StoreType storeType) {
 
     public ChunkServerConfig {

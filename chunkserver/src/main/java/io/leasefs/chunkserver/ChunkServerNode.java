@@ -11,6 +11,7 @@ import io.leasefs.chunkserver.disk.LocalDisk;
 import io.leasefs.chunkserver.report.ReportService;
 import io.leasefs.chunkserver.volume.DirectoryProbe;
 import io.leasefs.chunkserver.volume.NoUsableDiskException;
+import io.leasefs.chunkserver.volume.VolumeSet;
 import io.leasefs.protocol.credentials.ListenerConfig;
 import io.leasefs.protocol.disk.AttachedDisk;
 import io.leasefs.protocol.disk.Disk;
@@ -27,11 +28,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeoutException;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +50,8 @@ public final class ChunkServerNode implements AutoCloseable {
 
     private static final int READ_THREAD_COUNT = 8;
     private static final int BACKGROUND_THREAD_COUNT = 4;
+    private static final int JOURNAL_WRITE_THREAD_COUNT = 2;
+    private static final int JOURNAL_READ_THREAD_COUNT = 4;
     private static final int MAX_READ_LOOP_COUNT = 4;
 
     /** Fewer disks do not saturate the server's loop, and a socket loop would only add thread switches. */
@@ -62,17 +69,20 @@ public final class ChunkServerNode implements AutoCloseable {
     private ChunkServerNode() {}
 
     /**
-     * Creates missing data directories, and then does what {@link ChunkServer#formatStorage} does.
+     * Creates missing data and journal directories, and then does what {@link ChunkServer#formatStorage} does.
      *
      * @throws DirectoryProbe.SilentDirectoryException if a directory does not answer; its state is unknown, so none is formatted
      */
     public static void formatStorage(ChunkServerConfig config) throws IOException {
-        DirectoryProbe.checkDirectories(config.dataDirectories());
-        for (Path directory : config.dataDirectories()) {
+        List<Path> directories = Stream.concat(
+                        config.dataDirectories().stream(), Stream.ofNullable(config.journalDirectory()))
+                .toList();
+        DirectoryProbe.checkDirectories(directories);
+        for (Path directory : directories) {
             try {
                 createDirectoryDurably(directory.toAbsolutePath());
             } catch (IOException e) {
-                LOG.error("Cannot create data directory {}: {}", directory, e.toString());
+                LOG.error("Cannot create directory {}: {}", directory, e.toString());
             }
         }
         try (Closer locks = Closer.create()) {
@@ -168,6 +178,9 @@ public final class ChunkServerNode implements AutoCloseable {
                     createExecutor(prefix + "-read-", READ_THREAD_COUNT),
                     createExecutor(prefix + "-background-", BACKGROUND_THREAD_COUNT)));
         }
+        Path journalDirectory = config.journalDirectory();
+        List<AttachedDisk> journalDisks =
+                journalDirectory == null ? List.of() : attachJournalDirectory(journalDirectory, disks.size());
         EventLoop loop = createLoops("chunk-server", 1).getFirst();
         int readLoopCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_READ_LOOP_COUNT);
         List<EventLoop> readLoops = createLoops("chunk-read", readLoopCount);
@@ -186,6 +199,7 @@ public final class ChunkServerNode implements AutoCloseable {
                 network,
                 PooledByteBufAllocator.DEFAULT,
                 disks,
+                journalDisks,
                 config,
                 settings,
                 listener.credentials().createClusterSecrets().grantSigner());
@@ -200,6 +214,32 @@ public final class ChunkServerNode implements AutoCloseable {
         runningServer = new RunningServer(server, loop, reportService);
         network.bindDataPlane(listener.listenAddress());
         loop.execute(() -> reportService.start(config.metadataAddresses()));
+    }
+
+    /** Only a lock that another server holds is an error. After any other failure, or a hang, the disks use journals of their own. */
+    private List<AttachedDisk> attachJournalDirectory(Path directory, int diskCount) throws IOException {
+        var disk = new LocalDisk(directory);
+        resources.register(disk::unlockDirectory);
+        List<AttachedDisk> disks = new ArrayList<>();
+        for (int index = 0; index < diskCount; index++) {
+            Executor writeExecutor = createExecutor("journal" + index + "-write-", JOURNAL_WRITE_THREAD_COUNT);
+            Executor readExecutor = createExecutor("journal" + index + "-read-", JOURNAL_READ_THREAD_COUNT);
+            disks.add(new AttachedDisk(disk, writeExecutor, readExecutor, writeExecutor));
+        }
+        var lock = new FutureTask<>(() -> {
+            disk.lockDirectory();
+            return true;
+        });
+        disks.getFirst().readExecutor().execute(lock);
+        try {
+            Uninterruptibles.getUninterruptibly(lock, VolumeSet.START_TIMEOUT);
+        } catch (ExecutionException | TimeoutException e) {
+            if (e.getCause() instanceof DirectoryLock.HeldException heldError) {
+                throw heldError;
+            }
+            LOG.error("Cannot lock journal directory {}: {}", directory, e.toString());
+        }
+        return disks;
     }
 
     /**

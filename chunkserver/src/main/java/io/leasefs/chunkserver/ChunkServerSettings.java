@@ -3,6 +3,7 @@ package io.leasefs.chunkserver;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.leasefs.chunkserver.store.CompactionMode;
+import io.leasefs.chunkserver.store.journal.Journal;
 import java.time.Duration;
 
 /**
@@ -16,6 +17,7 @@ import java.time.Duration;
  * @param sliceReplicaCount the most replicas in one slice of a full report
  * @param compactionMode when a shared log moves a sealed replica to its own file
  * @param heapBytes the maximum heap size, which bounds the number of replicas
+ * @param journalBytes the size of the journals of all disks together, or 0 for the default
  */
 public record ChunkServerSettings(
         Duration scrubPeriod,
@@ -25,7 +27,8 @@ public record ChunkServerSettings(
         long maxSegmentBytes,
         int sliceReplicaCount,
         CompactionMode compactionMode,
-        long heapBytes) {
+        long heapBytes,
+        long journalBytes) {
     /** A sealed replica takes up to 150 bytes. The rest is for start-up and for the garbage collector. */
     private static final int HEAP_BYTES_PER_REPLICA = 200;
 
@@ -43,6 +46,14 @@ public record ChunkServerSettings(
                 "scrub period must be between 1s and 3650d");
         checkRate("scrub rate", scrubBytesPerSecond);
         checkRate("copy rate", copyBytesPerSecond);
+        checkJournalBytes(journalBytes);
+    }
+
+    public static void checkJournalBytes(long byteCount) {
+        checkArgument(
+                byteCount == 0 || (byteCount >= Journal.MIN_SIZE_BYTES && byteCount <= 1L << 40),
+                "journal size must be between 128KiB and 1TiB, got %s bytes",
+                byteCount);
     }
 
     /** Has the default compaction mode and the heap size of this process. */
@@ -61,7 +72,8 @@ public record ChunkServerSettings(
                 maxSegmentBytes,
                 sliceReplicaCount,
                 CompactionMode.LAZY,
-                Runtime.getRuntime().maxMemory());
+                Runtime.getRuntime().maxMemory(),
+                0);
     }
 
     /** Returns the number of replicas at which a server with {@code diskCount} disks takes no more. */
@@ -87,7 +99,21 @@ public record ChunkServerSettings(
                 maxSegmentBytes,
                 sliceReplicaCount,
                 compactionMode,
-                heapBytes);
+                heapBytes,
+                journalBytes);
+    }
+
+    public ChunkServerSettings withJournalBytes(long byteCount) {
+        return new ChunkServerSettings(
+                scrubPeriod,
+                scrubBytesPerSecond,
+                copyBytesPerSecond,
+                writeBufferBytes,
+                maxSegmentBytes,
+                sliceReplicaCount,
+                compactionMode,
+                heapBytes,
+                byteCount);
     }
 
     public ChunkServerSettings withSliceReplicaCount(int count) {
@@ -99,6 +125,7 @@ public record ChunkServerSettings(
                 maxSegmentBytes,
                 count,
                 compactionMode,
-                heapBytes);
+                heapBytes,
+                journalBytes);
     }
 }

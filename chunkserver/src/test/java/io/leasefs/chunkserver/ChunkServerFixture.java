@@ -220,6 +220,7 @@ final class ChunkServerFixture {
                     "rack",
                     List.of(metadataHost.getAddress()),
                     List.of(),
+                    null,
                     storeType);
             CompletableFuture<Void> started = new ChunkServer(
                             loop,
@@ -228,6 +229,7 @@ final class ChunkServerFixture {
                             process,
                             process.getAllocator(),
                             process.attachDisks(disks),
+                            List.of(),
                             config,
                             settings,
                             SimulatedCredentials.GRANT_SIGNER)
@@ -257,8 +259,16 @@ final class ChunkServerFixture {
                     .sum();
         }
 
-        /** Flips a bit in the server's only replica file. */
+        /** Waits until the replicas' files hold what is only in a journal. */
+        void destageReplicas() {
+            scheduler.runFor(Duration.ofMinutes(3));
+        }
+
+        /** Flips a bit in the server's only replica file, after any open replica is destaged. */
         void flipBit(int position) {
+            if (disks.stream().flatMap(disk -> listReplicaPaths(disk).stream()).allMatch(path -> path.contains("#"))) {
+                destageReplicas();
+            }
             assertThat(countReplicaFiles()).isOne();
             disks.forEach(disk -> listReplicaPaths(disk).forEach(path -> disk.flipBit(path, position)));
         }

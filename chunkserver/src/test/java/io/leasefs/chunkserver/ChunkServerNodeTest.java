@@ -154,7 +154,7 @@ final class ChunkServerNodeTest {
         List<Path> directories =
                 Stream.of(directoryNames).map(rootDirectory::resolve).toList();
         return new ChunkServerConfig(
-                clusterId, "chunk-1", "127.0.0.1:0", "rack", List.of(), directories, StoreType.LOG);
+                clusterId, "chunk-1", "127.0.0.1:0", "rack", List.of(), directories, null, StoreType.LOG);
     }
 
     private static ChunkServerNode startNode(ChunkServerConfig config) throws IOException {

@@ -103,6 +103,7 @@ final class DiskManagementTest {
     @Test
     void keepsLaterReplicaWhenMissingDiskReturnsWithEarlierAttempt() {
         fixture.openWriter(fixture.describeCreate(0).setAttempt(1).setPipelineId(1));
+        server.destageReplicas();
         SimulatedDisk missingDisk = server.disks.stream()
                 .filter(disk -> !server.listReplicaPaths(disk).isEmpty())
                 .findFirst()
@@ -116,12 +117,15 @@ final class DiskManagementTest {
         server.restartServer();
 
         assertThat(server.readChunk(0, PIPELINE_ID, 0, 100)).isNull();
-        fixture.waitUntil(() -> server.countReplicaFiles() == 1);
+        server.destageReplicas();
+        assertThat(server.countReplicaFiles()).isOne();
     }
 
     @Test
     void refusesChunksWhenFullButFencesSealsAndResumesAfterDeletion() {
         server.disks.forEach(disk -> disk.setCapacityBytes(1_000_000));
+        // A start sizes the journals for the new capacity.
+        server.restartServer();
         fixture.scheduler.runFor(Duration.ofSeconds(1));
         List<Writer> writers =
                 IntStream.range(0, 20).mapToObj(this::openSmallChunk).toList();

@@ -1,6 +1,5 @@
 package io.leasefs.chunkserver;
 
-import static io.leasefs.chunkserver.ChunkServerFixture.PIPELINE_ID;
 import static io.leasefs.chunkserver.TestPackets.FILE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -32,7 +31,7 @@ final class DiskReadTest {
 
     @BeforeEach
     void writeChunk() {
-        fixture.writeChunk(0, (long) READ_COUNT * READ_BYTES);
+        fixture.writeSealedChunk(0, (long) READ_COUNT * READ_BYTES);
         fixture.scheduler.runFor(Duration.ofSeconds(3));
         fixture.head.disks.forEach(disk -> {
             disk.setLatency(Duration.ofMillis(20), Duration.ofMillis(20));
@@ -87,7 +86,7 @@ final class DiskReadTest {
         long endOffset = (index + 1L) * READ_BYTES;
         ReadRequest.Builder request = ReadRequest.newBuilder()
                 .setFileId(FILE_ID)
-                .setPipelineId(PIPELINE_ID)
+                .setVersion(ChunkServerFixture.VERSION)
                 .setGrant(fixture.readGrant)
                 .setMayRefuse(true)
                 .setOffset(offset)

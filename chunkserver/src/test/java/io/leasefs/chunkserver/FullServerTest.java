@@ -96,6 +96,7 @@ final class FullServerTest {
                 256 << 10,
                 16_384,
                 CompactionMode.LAZY,
-                heapBytes);
+                heapBytes,
+                0);
     }
 }

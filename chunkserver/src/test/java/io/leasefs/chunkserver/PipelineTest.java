@@ -195,6 +195,7 @@ final class PipelineTest {
                             .getCode())
                     .isEqualTo(ErrorCode.ALREADY_EXISTS);
         }
+        fixture.head.destageReplicas();
         assertThat(fixture.head.countReplicaFiles()).isEqualTo(3);
     }
 

@@ -65,6 +65,7 @@ final class ReplicaCommandTest {
             writer.sendPacket(offset, 1, true);
         }
         fixture.waitUntil(() -> writer.acknowledged.getFlushPoint() == packetCount);
+        fixture.head.destageReplicas();
         for (SimulatedDisk disk : fixture.head.disks) {
             for (String path : fixture.head.listReplicaPaths(disk)) {
                 int packetBytes = disk.readFile(path).length / packetCount;
@@ -104,6 +105,7 @@ final class ReplicaCommandTest {
         assertThat(fixture.head.getReports().replicas.keySet())
                 .extracting(ChunkId::chunkIndex)
                 .containsExactly(0, 1);
+        fixture.head.destageReplicas();
         assertThat(fixture.head.countReplicaFiles()).isEqualTo(2);
     }
 

@@ -32,6 +32,18 @@ public record ChunkServerMonitor(ChunkServerNode node) implements NodeMonitor {
         samples.addGauge("chunk_capacity_bytes", "The capacity of the working disks.", usage.getCapacityBytes());
         samples.addGauge("chunk_used_bytes", "The space in use.", usage.getUsedBytes());
         samples.addGauge("chunk_available_bytes", "The space for new replicas.", usage.getAvailableBytes());
+        samples.addGauge(
+                "chunk_journal_size_bytes",
+                "The size of the journals.",
+                usage.getJournal().getSizeBytes());
+        samples.addGauge(
+                "chunk_journal_used_bytes",
+                "The journal space that cannot be reused yet.",
+                usage.getJournal().getUsedBytes());
+        samples.addGauge(
+                "chunk_journal_backlog_bytes",
+                "Packet bytes that no replica file has yet.",
+                usage.getJournal().getBacklogBytes());
         samples.addGauge("chunk_failed_disks", "Disks that are out of service.", usage.getFailedDisksCount());
         samples.addGauge("chunk_replicas", "Stored replicas.", usage.getReplicaCount());
         samples.addGauge("chunk_write_streams", "Active and reserved replicas.", usage.getReceivingReplicaCount());

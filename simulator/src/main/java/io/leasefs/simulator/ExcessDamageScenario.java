@@ -107,7 +107,7 @@ final class ExcessDamageScenario {
         }
         if (scheduler.drawChance(0.5)) {
             client.createFile("/other").writeAndFlush(new byte[1]);
-            isSyncProven = cluster.getOptions().storeType() == StoreType.LOG;
+            isSyncProven = true;
         }
         client.cutPower();
         cluster.getChunkServers().forEach(SimulatedNode::cutPower);

@@ -29,6 +29,7 @@ final class FaultInjector {
     private final FaultBudget budget;
     private final SimulatedOperator operator;
     private final RunStatistics statistics;
+    private final JournalFaults journalFaults;
     private final Map<Integer, Runnable> pendingRepairs = new TreeMap<>();
     private final Map<SimulatedDisk, SimulatedDisk.Snapshot> diskSnapshots = new HashMap<>();
     private final Map<SimulatedLogMember, StoredState> logSnapshots = new HashMap<>();
@@ -43,15 +44,16 @@ final class FaultInjector {
         scheduler = cluster.getScheduler();
         network = cluster.getNetwork();
         for (SimulatedChunkServer server : cluster.getChunkServers()) {
-            server.getDisks().forEach(disk -> disk.observeOperations(_ -> countDiskOperation(server)));
+            server.listDevices().forEach(disk -> disk.observeOperations(_ -> countDiskOperation(server)));
         }
         operator = new SimulatedOperator(cluster);
+        journalFaults = new JournalFaults(scheduler, budget, statistics, diskSnapshots);
     }
 
     /** Saves the state to which a later rollback returns {@code node}. */
     void takeSnapshot(SimulatedNode node) {
         if (node instanceof SimulatedChunkServer server) {
-            server.getDisks().forEach(disk -> diskSnapshots.put(disk, disk.takeSnapshot()));
+            server.listDevices().forEach(disk -> diskSnapshots.put(disk, disk.takeSnapshot()));
         } else if (node instanceof SimulatedMetadataServer server) {
             logSnapshots.put(server.getLogMember(), server.getLogMember().getStoredState());
         }
@@ -114,7 +116,7 @@ final class FaultInjector {
     void repairAll() {
         isActive = false;
         pendingRepairs.values().forEach(Runnable::run);
-        cluster.getChunkServers().forEach(server -> server.getDisks().forEach(SimulatedDisk::clearTransientFaults));
+        cluster.getChunkServers().forEach(server -> server.listDevices().forEach(SimulatedDisk::clearTransientFaults));
         cluster.getNodes().forEach(SimulatedNode::startProcess);
     }
 
@@ -200,6 +202,8 @@ final class FaultInjector {
                         .failNextSyncs(1 + scheduler.getRandom().nextInt(2));
                 yield server::startProcess;
             }
+            case JOURNAL_DEGRADATION -> journalFaults.degradeJournalDisk((SimulatedChunkServer) node, duration);
+            case JOURNAL_LOSS -> journalFaults.loseJournal((SimulatedChunkServer) node);
             case BIT_ROT, DISK_FAILURE, DISK_REMOVAL, DISK_WIPE, DISK_ROLLBACK -> {
                 var server = (SimulatedChunkServer) node;
                 yield damageDisk(kind, server, scheduler.drawElement(server.getDisks()));
@@ -292,7 +296,7 @@ final class FaultInjector {
 
     private void rollBackDisks(SimulatedChunkServer server) {
         server.crashProcess();
-        for (SimulatedDisk disk : server.getDisks()) {
+        for (SimulatedDisk disk : scheduler.drawChance(0.5) ? server.getDisks() : server.listDevices()) {
             SimulatedDisk.Snapshot snapshot = diskSnapshots.get(disk);
             if (snapshot != null) {
                 disk.restoreSnapshot(snapshot);

@@ -34,6 +34,10 @@ enum FaultKind {
     DISK_REMOVAL(SimulatedChunkServer.class),
     DISK_WIPE(SimulatedChunkServer.class),
     DISK_ROLLBACK(SimulatedChunkServer.class),
+    /** Stalls or fills the journal device, or fails its next syncs. */
+    JOURNAL_DEGRADATION(SimulatedChunkServer.class),
+    /** Fails, wipes, rolls back or damages the journal device, or deletes the journals of a data disk. */
+    JOURNAL_LOSS(SimulatedChunkServer.class),
     /** Decommissions a server, and later recommissions it. */
     DECOMMISSION(SimulatedChunkServer.class),
     /** Starts rebalancing again whenever it has ended. */

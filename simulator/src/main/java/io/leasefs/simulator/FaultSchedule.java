@@ -105,7 +105,9 @@ final class FaultSchedule {
     }
 
     private void planFault() {
-        if (kinds.contains(FaultKind.DISK_ROLLBACK) || kinds.contains(FaultKind.LOG_ROLLBACK)) {
+        if (kinds.contains(FaultKind.DISK_ROLLBACK)
+                || kinds.contains(FaultKind.JOURNAL_LOSS)
+                || kinds.contains(FaultKind.LOG_ROLLBACK)) {
             cluster.getServers().stream().filter(_ -> scheduler.drawChance(0.3)).forEach(injector::takeSnapshot);
         }
         int choice = scheduler.getRandom().nextInt(10);

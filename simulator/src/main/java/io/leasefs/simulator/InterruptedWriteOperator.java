@@ -63,7 +63,7 @@ final class InterruptedWriteOperator {
                 .filter(server ->
                         !server.isDestroyed() && chunk.getMemberStorageIdsList().contains(server.getStorageId()))
                 .map(server -> answers.getOrDefault(server.getHost().getName(), NO_ANSWER))
-                .filter(answer -> answer.getIsPresent() || answer.getIsOffline())
+                .filter(answer -> (answer.getIsPresent() && !answer.getIsLostWithJournal()) || answer.getIsOffline())
                 .toList();
         return replicas.size() < Protocols.REPLICA_COUNT
                 && replicas.stream().allMatch(FenceResult::hasDamage)

@@ -174,8 +174,10 @@ public final class RandomizedRun {
                         scheduler.drawLogUniform(32 << 10, 1 << 20),
                         scheduler.drawElement(List.of(1, 4, 16_384)),
                         compactionMode,
-                        ChunkServerSettings.DEFAULT.heapBytes()),
-                scheduler.drawElement(List.of(StoreType.values())));
+                        ChunkServerSettings.DEFAULT.heapBytes(),
+                        scheduler.drawLogUniform(128 << 10, 4 << 20)),
+                scheduler.drawElement(List.of(StoreType.values())),
+                scheduler.drawChance(0.5));
     }
 
     private void drawTiming(SimulatedCluster cluster) {

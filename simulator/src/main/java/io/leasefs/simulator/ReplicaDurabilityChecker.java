@@ -13,6 +13,7 @@ import io.leasefs.protocol.wire.ReplicaReport;
 import io.leasefs.protocol.wire.ReplicaState;
 import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.ReportMessage;
+import io.leasefs.protocol.wire.ServerUsage;
 import io.leasefs.testkit.Envelope;
 import io.leasefs.testkit.InvariantViolation;
 import io.leasefs.testkit.SimulatedHost;
@@ -124,9 +125,9 @@ final class ReplicaDurabilityChecker {
         } else if (envelope.message() instanceof ReportMessage message) {
             acceptedTerm = Math.max(acceptedTerm, message.getTermAccepted().getTerm());
             if (message.hasHello()) {
-                hasOfflineDisk = message.getHello().getUsage().getFailedDisksCount() > 0;
+                hasOfflineDisk = hasOfflineDevice(message.getHello().getUsage());
             } else if (message.getHeartbeat().hasUsage()) {
-                hasOfflineDisk = message.getHeartbeat().getUsage().getFailedDisksCount() > 0;
+                hasOfflineDisk = hasOfflineDevice(message.getHeartbeat().getUsage());
             }
             if (hasOfflineDisk) {
                 hostsWithoutOutage.remove(envelope.destination());
@@ -144,6 +145,11 @@ final class ReplicaDurabilityChecker {
                         chunkId, history, server.getReportedReplicas().containsKey(chunkId)));
             }
         }
+    }
+
+    private boolean hasOfflineDevice(ServerUsage usage) {
+        return usage.getFailedDisksCount() > 0
+                || (budget.hadDiskOutage(server) && usage.getJournal().getFailedDisksCount() > 0);
     }
 
     private void checkReport(ReplicaReport report) {

@@ -26,7 +26,7 @@ record StoredPacket(
     /** Returns the nonempty packets of a file from {@code minOffset} on, by a search of all of the server's disks. */
     static List<StoredPacket> findPackets(SimulatedChunkServer server, long fileId, long minOffset) {
         List<StoredPacket> packets = new ArrayList<>();
-        for (SimulatedDisk disk : server.getDisks()) {
+        for (SimulatedDisk disk : server.listDevices()) {
             for (String path : disk.listFileSizes().keySet()) {
                 ByteBuf bytes = Unpooled.wrappedBuffer(disk.readFile(path));
                 for (int position = 0; position + Packets.VERSION_1_HEADER_BYTES < bytes.writerIndex(); position++) {

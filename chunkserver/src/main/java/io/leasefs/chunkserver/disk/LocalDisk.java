@@ -53,21 +53,24 @@ public final class LocalDisk implements Disk {
         }
     }
 
-    /** Some file systems refuse direct I/O, and some need a larger alignment. Their writes use the page cache. */
     @Override
     public DiskFile createUncachedFile(String path) throws IOException {
-        DiskFile cachedFile = createFile(path);
-        FileChannel directChannel;
+        createFile(path).close();
+        return openUncachedFile(path);
+    }
+
+    /** Some file systems refuse direct I/O, and some need a larger alignment. Their writes use the page cache. */
+    @Override
+    public DiskFile openUncachedFile(String path) throws IOException {
         try {
-            if (Files.getFileStore(rootDirectory).getBlockSize() > BLOCK_BYTES) {
-                return cachedFile;
+            if (getFileStore().getBlockSize() <= BLOCK_BYTES) {
+                return new UncachedFile(
+                        new LocalFile(FileChannel.open(rootDirectory.resolve(path), WRITE, getDirectOption())));
             }
-            directChannel = FileChannel.open(rootDirectory.resolve(path), WRITE, getDirectOption());
         } catch (IOException | UnsupportedOperationException _) {
-            return cachedFile;
+            // An error that is not about direct I/O occurs again below.
         }
-        cachedFile.close();
-        return new UncachedFile(new LocalFile(directChannel));
+        return openFile(path);
     }
 
     @Override

@@ -56,6 +56,11 @@ public final class RevocableDisk implements Disk {
     }
 
     @Override
+    public DiskFile openUncachedFile(String path) throws IOException {
+        return new RevocableFile(runCall(() -> disk.openUncachedFile(path)));
+    }
+
+    @Override
     public DiskFile openFile(String path) throws IOException {
         return new RevocableFile(runCall(() -> disk.openFile(path)));
     }

@@ -40,6 +40,7 @@ public final class WriteMonitor {
     private final List<Task> tasks = new ArrayList<>();
     private long meanLatencyNanos;
     private volatile long delayNanos;
+    private volatile long journalDelayNanos;
     private int fastWriteCount;
     private long stallNanos;
 
@@ -67,12 +68,21 @@ public final class WriteMonitor {
 
     /** Returns the duration of the latest slow task while the disk is slow, and otherwise 0. */
     public long getDelayNanos() {
-        return delayNanos;
+        return Math.max(delayNanos, journalDelayNanos);
     }
 
     /** Any thread may call it. */
     public boolean isSlow() {
-        return delayNanos > 0;
+        return getDelayNanos() > 0;
+    }
+
+    /** Makes the disk slow while {@code newDelayNanos} is positive. */
+    public void setJournalDelayNanos(long newDelayNanos) {
+        boolean wasSlow = isSlow();
+        journalDelayNanos = newDelayNanos;
+        if (wasSlow != isSlow()) {
+            changeListener.run();
+        }
     }
 
     public boolean isHung() {
@@ -133,7 +143,7 @@ public final class WriteMonitor {
             if (task.ageNanos > SLOW_NANOS) {
                 delayNanos = durationNanos;
                 fastWriteCount = 0;
-            } else if (isSlow() && ++fastWriteCount >= RECOVERY_WRITE_COUNT) {
+            } else if (delayNanos > 0 && ++fastWriteCount >= RECOVERY_WRITE_COUNT) {
                 delayNanos = 0;
             }
         }

@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver.read;
 
+import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.store.StoredReplica;
 import io.leasefs.chunkserver.volume.Volume;
 import io.leasefs.protocol.Packets;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +65,18 @@ final class DiskReads {
     /** Returns the result of {@link StoredReplica#readPackets}, on {@code loop}, which must be the calling thread. */
     CompletableFuture<ByteBuf> submitRead(EventLoop loop, Volume volume, StoredReplica replica, ReadRequest request) {
         var read = new Read(loop, request.getOffset(), request.getLength(), new CompletableFuture<>());
+        Executor journalExecutor = replica.findReadExecutor(read.offset(), read.length());
+        if (journalExecutor != null) {
+            DiskTasks.handleResult(
+                    loop,
+                    DiskTasks.submitAction(
+                            journalExecutor,
+                            loop,
+                            () -> read.completeWith(replica.readPackets(read.offset(), read.length()))),
+                    _ -> {},
+                    read.result()::completeExceptionally);
+            return read.result();
+        }
         if (request.getMayRefuse()) {
             if (volume.getMonitor().isSlow()) {
                 return CompletableFuture.supplyAsync(() -> read, loop)

@@ -336,6 +336,11 @@ public final class ReplicaManager {
                 .setVersion(command.getVersion());
         OpenReplica replica = findFenceTarget(chunkId, command);
         if (replica == null) {
+            if (volumes.hasLostRecords() && !holdsPipeline(chunkId, command.getPipelineId())) {
+                result.setIsPresent(true)
+                        .setIsLostWithJournal(true)
+                        .setDamage(ReplicaDamage.newBuilder().setTail(ReplicaDamage.Tail.DAMAGED));
+            }
             return result.setIsOffline(volumes.mayHideReplicas()).build();
         }
         UnsealedReplica stored = replica.getStored();
@@ -355,6 +360,12 @@ public final class ReplicaManager {
                 .setIsVersionDurable(!stored.isFailed() && stored.getVersion() == command.getVersion())
                 .setIsOffline(replica.mayBeOffline || stored.isEndProvisional())
                 .build();
+    }
+
+    /** A sealed replica has no pipeline id, and matches any. */
+    private boolean holdsPipeline(ChunkId chunkId, long pipelineId) {
+        OpenReplica open = table.findOpenReplica(chunkId);
+        return open == null ? table.findReplica(chunkId) != null : open.hasPipelineId(pipelineId);
     }
 
     /** A verification fails only for lack of a resource. The next fence then repeats it. */

@@ -43,6 +43,16 @@ public interface ReplicaStore {
         return false;
     }
 
+    /** Returns whether a journal was lost, so that the store may have had replicas of which it has no trace. */
+    default boolean hasLostRecords() {
+        return false;
+    }
+
+    /** Takes time in proportion to the unsealed replicas. */
+    default JournalStatus describeJournal() {
+        return JournalStatus.NONE;
+    }
+
     /** Sets what runs once the store finds that a transient I/O error has left its inventory incomplete. */
     default void setReloadListener(Consumer<IOException> listener) {}
 

@@ -6,6 +6,8 @@ import io.leasefs.protocol.wire.Progress;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** A replica in a {@link ReplicaStore}. Any thread may call its getters and its two read methods. */
 public sealed interface StoredReplica permits UnsealedReplica, SealedReplica {
@@ -45,6 +47,11 @@ public sealed interface StoredReplica permits UnsealedReplica, SealedReplica {
 
     /** Returns the capture times of the durable packets, from the index. Blocks unless that is cached. */
     ReplicaMarks readCaptureMarks() throws IOException;
+
+    /** Returns the executor for a {@link #readPackets} that needs the journal's device, and should not queue for the disk. Never blocks. */
+    default @Nullable Executor findReadExecutor(long offset, int length) {
+        return null;
+    }
 
     /** Deletes the replica durably and frees its space. */
     CompletableFuture<Void> deleteReplica();

@@ -2,10 +2,13 @@ package io.leasefs.chunkserver.volume;
 
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.store.CompactionMode;
+import io.leasefs.chunkserver.store.ReplicaHeader;
 import io.leasefs.chunkserver.store.ReplicaStore;
 import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.chunkserver.store.file.FileReplicaStore;
+import io.leasefs.chunkserver.store.journal.JournalOptions;
 import io.leasefs.chunkserver.store.log.LogReplicaStore;
+import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.disk.AttachedDisk;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.runtime.EventLoop;
@@ -24,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public record ReplicaStores(
         EventLoop loop,
         ByteBufAllocator allocator,
+        JournalDirectory journalDirectory,
         int maxOpenFiles,
         long maxSegmentBytes,
         CompactionMode compactionMode) {
@@ -38,12 +42,19 @@ public record ReplicaStores(
     }
 
     /** Returns the store that the disk was formatted with, not yet loaded. */
-    public CompletableFuture<ReplicaStore> openStore(AttachedDisk disk) {
+    public CompletableFuture<ReplicaStore> openStore(AttachedDisk disk, JournalOptions journalOptions) {
         return DiskTasks.submitTask(disk.writeExecutor(), loop, () -> switch (findStoreType(disk.disk())) {
             case LOG -> new LogReplicaStore(loop, allocator, disk, maxSegmentBytes, compactionMode);
-            case FILE -> new FileReplicaStore(loop, allocator, disk, maxOpenFiles);
+            case FILE ->
+                new FileReplicaStore(
+                        loop, allocator, disk, maxOpenFiles, journalOptions, ReplicaStores::needsCurrentRelease);
             case null -> throw new IOException("disk " + disk.disk().getName() + " has no replica store");
         });
+    }
+
+    /** Release 0.3.0 may open the disk again until the upgrade is finalized, and would miss the packets of version 1 in a journal. */
+    private static boolean needsCurrentRelease(ReplicaHeader header) {
+        return header.packetEpoch() != Packets.NO_EPOCH;
     }
 
     private static @Nullable StoreType findStoreType(Disk disk) throws IOException {

@@ -8,10 +8,13 @@ import io.leasefs.chunkserver.disk.PendingOperations;
 import io.leasefs.chunkserver.disk.RevocableDisk;
 import io.leasefs.chunkserver.disk.WriteMonitor;
 import io.leasefs.chunkserver.store.DiskReserve;
+import io.leasefs.chunkserver.store.JournalStatus;
 import io.leasefs.chunkserver.store.ReplicaHeader;
 import io.leasefs.chunkserver.store.ReplicaStore;
 import io.leasefs.chunkserver.store.StoredReplica;
 import io.leasefs.chunkserver.store.UnsealedReplica;
+import io.leasefs.chunkserver.store.journal.JournalDevice;
+import io.leasefs.chunkserver.store.journal.JournalOptions;
 import io.leasefs.protocol.disk.AttachedDisk;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFullException;
@@ -64,11 +67,13 @@ public final class Volume {
         WRITE_STATE
     }
 
+    /** The journal's backlog does not count as free. */
     private record Space(long capacityBytes, long freeBytes) {}
 
     private final EventLoop loop;
     private final AttachedDisk device;
     private final ReplicaStores stores;
+    private final JournalOptions journalOptions;
     private final Consumer<Volume> changeListener;
     private final Runnable healthListener;
     private final CallMonitor calls = new CallMonitor();
@@ -87,6 +92,7 @@ public final class Volume {
     private @Nullable ServerState requestedState;
     private @Nullable ServerState durableState;
     private Space space = new Space(0, 0);
+    private JournalStatus journalStatus = JournalStatus.NONE;
     private long chargedBytes;
     private long lastWriteNanos;
     private boolean isLoading;
@@ -111,6 +117,7 @@ public final class Volume {
         this.loop = loop;
         this.device = device;
         this.stores = stores;
+        this.journalOptions = stores.journalDirectory().createOptions(device);
         this.changeListener = changeListener;
         this.healthListener = healthListener;
         this.revocableDisk = new RevocableDisk(device.disk(), calls);
@@ -225,7 +232,7 @@ public final class Volume {
     /** Returns the inventory. If that fails, the volume has failed too. */
     CompletableFuture<List<StoredReplica>> loadReplicas() {
         isLoading = true;
-        return stores.openStore(attachedDisk)
+        return stores.openStore(attachedDisk, journalOptions)
                 .thenCompose(openedStore -> {
                     store = openedStore;
                     openedStore.setReloadListener(this::markFailed);
@@ -239,13 +246,16 @@ public final class Volume {
                     isLoading = false;
                     if (error != null) {
                         markFailed(DiskTasks.unwrapIoException(error));
+                    } else {
+                        updateJournalStatus();
                     }
                 });
     }
 
     /** Waits for the running tasks of this failed volume, and then closes its files and releases the disk's lock. */
     CompletableFuture<Void> releaseDisk() {
-        if (isChecking || isLoading || !scheduler.isIdle()) {
+        JournalDevice journalDevice = journalOptions.device();
+        if (isChecking || isLoading || !scheduler.isIdle() || (journalDevice != null && !journalDevice.isIdle())) {
             var timer = new CompletableFuture<Void>();
             loop.schedule(CHECK_INTERVAL.toNanos(), () -> timer.complete(null));
             return timer.thenCompose(_ -> releaseDisk());
@@ -255,6 +265,9 @@ public final class Volume {
         }
         return DiskTasks.submitAction(device.writeExecutor(), loop, () -> {
             revocableDisk.closeOpenFiles();
+            if (journalDevice != null) {
+                journalDevice.closeOpenFiles();
+            }
             device.disk().unlockDirectory();
         });
     }
@@ -358,7 +371,14 @@ public final class Volume {
             recordOutageStart();
             isFailed = true;
             revocableDisk.revokeAccess();
-            pendingOperations.abortOperations(new IOException("disk " + getName() + " is out of service", cause));
+            var outage = new IOException("disk " + getName() + " is out of service", cause);
+            pendingOperations.abortOperations(outage);
+            if (journalOptions.device() != null) {
+                journalOptions.device().revokeAccess(outage);
+            }
+            if (store != null) {
+                store.stopMaintenance();
+            }
             changeListener.accept(this);
             firstCheck.completeExceptionally(cause);
         }
@@ -390,14 +410,32 @@ public final class Volume {
                 isIdle ? monitor.measureWrites(device.writeExecutor()) : monitor.watchChecks(device.writeExecutor());
         lastWriteNanos = isIdle ? loop.getNanoTime() : lastWriteNanos;
         long measuredBytes = chargedBytes;
+        long backlogBytes = updateJournalStatus().backlogBytes();
         DiskTasks.handleResult(
                 loop,
                 DiskTasks.submitTask(executor, loop, () -> checkDisk(state, type)),
                 newSpace -> {
                     chargedBytes -= measuredBytes;
-                    completeCheck(state, newSpace);
+                    completeCheck(
+                            state,
+                            new Space(newSpace.capacityBytes(), Math.max(0, newSpace.freeBytes() - backlogBytes)));
                 },
                 this::failCheck);
+    }
+
+    /** Returns the result of the last {@link #updateJournalStatus}. */
+    JournalStatus getJournalStatus() {
+        return journalStatus;
+    }
+
+    /** A flush waits only for the journal, so a disk also counts as slow while its journal is slow or nearly full. */
+    private JournalStatus updateJournalStatus() {
+        ReplicaStore loadedStore = store;
+        if (loadedStore != null && !isLoading) {
+            journalStatus = loadedStore.describeJournal();
+            monitor.setJournalDelayNanos(journalStatus.delayNanos());
+        }
+        return journalStatus;
     }
 
     private Space checkDisk(ServerState state, CheckType type) throws IOException {

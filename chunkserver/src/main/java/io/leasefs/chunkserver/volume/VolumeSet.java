@@ -3,12 +3,14 @@ package io.leasefs.chunkserver.volume;
 import io.leasefs.chunkserver.disk.DirectoryLock;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.disk.WriteMonitor;
+import io.leasefs.chunkserver.store.JournalStatus;
 import io.leasefs.chunkserver.store.StoredReplica;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.disk.AttachedDisk;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.JournalUsage;
 import io.leasefs.protocol.wire.LeaderTerm;
 import io.leasefs.protocol.wire.LogPosition;
 import io.leasefs.protocol.wire.ServerUsage;
@@ -184,6 +186,12 @@ public final class VolumeSet {
                 || volumes.stream().anyMatch(volume -> volume.getStore().isInventoryProvisional());
     }
 
+    /** Returns whether a journal was lost, so that a pipeline which the server does not know may have had packets here. */
+    public boolean hasLostRecords() {
+        return listWorkingVolumes().stream()
+                .anyMatch(volume -> volume.getStore().hasLostRecords());
+    }
+
     public boolean hasSlowDisk() {
         return volumes.stream()
                 .anyMatch(volume -> !volume.isFailed() && volume.getMonitor().isSlow());
@@ -252,6 +260,9 @@ public final class VolumeSet {
             } else if (volume.getMonitor().isHung()) {
                 usage.addHungDisks(volume.getName());
             }
+            if (!volume.isFailed()) {
+                addJournalUsage(usage, volume);
+            }
             // A failing disk adds no capacity: it would appear full, and the leader would purge the trash.
             if (volume.isHealthy()) {
                 usage.setCapacityBytes(usage.getCapacityBytes() + volume.getCapacityBytes())
@@ -284,6 +295,20 @@ public final class VolumeSet {
                     .setWriteBytesPerSecond(writeBytesPerSecond / monitors.size());
         }
         return usage;
+    }
+
+    private static void addJournalUsage(ServerUsage.Builder usage, Volume volume) {
+        JournalStatus status = volume.getJournalStatus();
+        JournalUsage.Builder journal = usage.getJournalBuilder();
+        journal.setSizeBytes(journal.getSizeBytes() + status.sizeBytes())
+                .setUsedBytes(journal.getUsedBytes() + status.usedBytes())
+                .setBacklogBytes(journal.getBacklogBytes() + status.backlogBytes());
+        if (status.isDegraded()) {
+            journal.addFailedDisks(volume.getName());
+        }
+        if (status.isNearlyFull()) {
+            journal.addFullDisks(volume.getName());
+        }
     }
 
     Volume createVolume(AttachedDisk device) {
@@ -365,6 +390,7 @@ public final class VolumeSet {
             startNanos = loop.getNanoTime();
             volumes.stream().filter(Volume::isFailed).forEach(this::handleChange);
             runChecks();
+            stores.journalDirectory().deleteUnusedJournals(loop, this);
             return CompletableFuture.completedFuture(replicas);
         });
     }

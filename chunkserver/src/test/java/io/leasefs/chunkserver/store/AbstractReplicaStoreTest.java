@@ -306,7 +306,10 @@ public abstract class AbstractReplicaStoreTest {
             fixture.appendRange(replica, 0, 1000);
             fixture.simulatedDisk.setFull(true);
 
-            fixture.appendPacket(replica, 1000, 1000, true);
+            // A journal takes small appends in the space that it has allocated.
+            for (long offset = 1000; offset < 400_000; offset += 50_000) {
+                fixture.appendPacket(replica, offset, 50_000, true);
+            }
             fixture.waitFor(replica.fenceReplica(9));
             fixture.waitFor(other.deleteReplica());
             fixture.simulatedDisk.setFull(false);

@@ -153,6 +153,12 @@ public final class StoreFixture implements AppendListener {
         return operationCount.get();
     }
 
+    public List<String> listReplicaPaths() {
+        return simulatedDisk.listFileSizes().keySet().stream()
+                .filter(path -> path.startsWith("replicas/"))
+                .toList();
+    }
+
     public long sumSegmentBytes() {
         return simulatedDisk.listFileSizes().entrySet().stream()
                 .filter(file ->

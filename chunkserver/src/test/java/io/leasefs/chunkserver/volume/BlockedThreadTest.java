@@ -62,7 +62,13 @@ final class BlockedThreadTest implements AppendListener {
         var volumes = new VolumeSet(
                 loop,
                 List.of(device),
-                new ReplicaStores(loop, process.getAllocator(), 8, 1 << 20, CompactionMode.LAZY));
+                new ReplicaStores(
+                        loop,
+                        process.getAllocator(),
+                        new JournalDirectory(List.of(device), List.of(), 0),
+                        8,
+                        1 << 20,
+                        CompactionMode.LAZY));
         waitUntil(volumes.loadVolumes("cluster")::isDone);
         volume = volumes.selectVolume(1);
         CompletableFuture<UnsealedReplica> creation = volume.getStore().createReplica(StoreFixture.HEADER);

@@ -65,6 +65,7 @@ record ClusterDirectory(Path path, String clusterId, ClusterSettings settings) {
         }
         var knownKeys = new ArrayList<>(ClusterSettings.DEFAULT.toProperties().keySet());
         knownKeys.add(CLUSTER_ID);
+        knownKeys.addAll(JournalSettings.KEYS);
         PropertiesFile file = PropertiesFile.load(path.resolve(SETTINGS_FILE_NAME), knownKeys);
         return new ClusterDirectory(
                 path.toAbsolutePath().normalize(), file.getString(CLUSTER_ID), ClusterSettings.readFrom(file));
@@ -241,6 +242,7 @@ record ClusterDirectory(Path path, String clusterId, ClusterSettings settings) {
             properties.put(NAME, node.getName());
             properties.put(STORE, settings.storeType().toString());
             properties.putIfAbsent(FAILURE_DOMAIN, node.getName());
+            properties.putAll(settings.journal().toProperties(node.getName()));
             properties.put(
                     DATA_DIRECTORIES,
                     IntStream.rangeClosed(1, settings.diskCount())

@@ -29,7 +29,8 @@ public record ClusterSettings(
         int gatewayCount,
         boolean hasTls,
         int zoneCount,
-        int ingestServerCount) {
+        int ingestServerCount,
+        JournalSettings journal) {
 
     static final String METADATA_SERVERS = "metadata.servers";
     static final String CHUNK_SERVERS = "chunk.servers";
@@ -47,7 +48,7 @@ public record ClusterSettings(
 
     /** Has no gateway and no ingest server. {@code cluster start} adds them. */
     public static final ClusterSettings DEFAULT = new ClusterSettings(
-                    3, 6, 1, 0, MetadataSettings.DEFAULT, StoreType.DEFAULT, 0, false, 0, 0)
+                    3, 6, 1, 0, MetadataSettings.DEFAULT, StoreType.DEFAULT, 0, false, 0, 0, JournalSettings.DEFAULT)
             .withDeadServerTimeout(Duration.ofSeconds(30));
 
     public ClusterSettings {
@@ -79,7 +80,8 @@ public record ClusterSettings(
                 gatewayCount,
                 hasTls,
                 zoneCount,
-                ingestServerCount);
+                ingestServerCount,
+                journal);
     }
 
     public ClusterSettings withChunkServerCount(int count) {
@@ -93,7 +95,8 @@ public record ClusterSettings(
                 gatewayCount,
                 hasTls,
                 zoneCount,
-                ingestServerCount);
+                ingestServerCount,
+                journal);
     }
 
     public ClusterSettings withDiskCount(int count) {
@@ -107,7 +110,8 @@ public record ClusterSettings(
                 gatewayCount,
                 hasTls,
                 zoneCount,
-                ingestServerCount);
+                ingestServerCount,
+                journal);
     }
 
     public ClusterSettings withBasePort(int port) {
@@ -121,7 +125,8 @@ public record ClusterSettings(
                 gatewayCount,
                 hasTls,
                 zoneCount,
-                ingestServerCount);
+                ingestServerCount,
+                journal);
     }
 
     public ClusterSettings withChunkSizeBytes(long sizeBytes) {
@@ -166,7 +171,8 @@ public record ClusterSettings(
                 gatewayCount,
                 hasTls,
                 zoneCount,
-                ingestServerCount);
+                ingestServerCount,
+                journal);
     }
 
     public ClusterSettings withStoreType(StoreType type) {
@@ -180,7 +186,8 @@ public record ClusterSettings(
                 gatewayCount,
                 hasTls,
                 zoneCount,
-                ingestServerCount);
+                ingestServerCount,
+                journal);
     }
 
     public ClusterSettings withGatewayCount(int count) {
@@ -194,7 +201,8 @@ public record ClusterSettings(
                 count,
                 hasTls,
                 zoneCount,
-                ingestServerCount);
+                ingestServerCount,
+                journal);
     }
 
     public ClusterSettings withIngestServerCount(int count) {
@@ -208,7 +216,8 @@ public record ClusterSettings(
                 gatewayCount,
                 hasTls,
                 zoneCount,
-                count);
+                count,
+                journal);
     }
 
     public ClusterSettings withTls(boolean isEnabled) {
@@ -222,7 +231,8 @@ public record ClusterSettings(
                 gatewayCount,
                 isEnabled,
                 zoneCount,
-                ingestServerCount);
+                ingestServerCount,
+                journal);
     }
 
     public ClusterSettings withZoneCount(int count) {
@@ -236,7 +246,23 @@ public record ClusterSettings(
                 gatewayCount,
                 hasTls,
                 count,
-                ingestServerCount);
+                ingestServerCount,
+                journal);
+    }
+
+    public ClusterSettings withJournal(JournalSettings newJournal) {
+        return new ClusterSettings(
+                metadataServerCount,
+                chunkServerCount,
+                diskCount,
+                basePort,
+                policy,
+                storeType,
+                gatewayCount,
+                hasTls,
+                zoneCount,
+                ingestServerCount,
+                newJournal);
     }
 
     static ClusterSettings readFrom(PropertiesFile file) throws ConfigException {
@@ -251,7 +277,8 @@ public record ClusterSettings(
                     file.getValue(GATEWAYS, Integer::parseInt),
                     file.getValue(TLS, ClusterSettings::parseBoolean),
                     file.getInteger(ZONES, 0),
-                    file.getInteger(INGEST_SERVERS, 0));
+                    file.getInteger(INGEST_SERVERS, 0),
+                    JournalSettings.readFrom(file));
         } catch (IllegalArgumentException error) {
             throw file.createError(error);
         }
@@ -269,6 +296,7 @@ public record ClusterSettings(
                 .put(DISKS, Integer.toString(diskCount))
                 .put(BASE_PORT, Integer.toString(basePort))
                 .put(NodeConfigFiles.STORE, storeType.toString())
+                .putAll(journal.toProperties(""))
                 .putAll(toPolicyProperties())
                 .buildOrThrow();
     }

@@ -4,6 +4,7 @@ import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.ingest.ffmpeg.Ffmpeg;
 import io.leasefs.metadata.config.MetadataSettings;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
@@ -46,6 +47,18 @@ final class ClusterStartCommand extends ClusterCommand.DirectoryCommand {
 
     @Option(names = "--store", paramLabel = "TYPE", description = "The chunk store, log or file (default: log).")
     Optional<String> storeName = Optional.empty();
+
+    @Option(
+            names = "--journal-directory",
+            paramLabel = "DIRECTORY",
+            description = "Chunk server NAME keeps its journals in DIRECTORY/NAME (default: on each disk).")
+    Optional<Path> journalDirectory = Optional.empty();
+
+    @Option(
+            names = "--journal-size",
+            paramLabel = "SIZE",
+            description = "The size of each chunk server's journals together.")
+    Optional<Long> journalBytes = Optional.empty();
 
     @Option(names = "--chunk-size", paramLabel = "SIZE", description = "The most bytes in a chunk (default: 64MiB).")
     Optional<Long> chunkSizeBytes = Optional.empty();
@@ -132,9 +145,9 @@ final class ClusterStartCommand extends ClusterCommand.DirectoryCommand {
     }
 
     private void checkOptionsMatch(ClusterSettings savedSettings) {
-        Map<String, String> requestedValues = applyOptions(savedSettings).toProperties();
-        savedSettings.toProperties().forEach((key, savedValue) -> {
-            String requestedValue = requestedValues.get(key);
+        Map<String, String> savedValues = savedSettings.toProperties();
+        applyOptions(savedSettings).toProperties().forEach((key, requestedValue) -> {
+            String savedValue = savedValues.getOrDefault(key, "(none)");
             if (!Objects.equals(savedValue, requestedValue)) {
                 throw createUsageError(
                         "--%s %s conflicts with the saved value %s in %s. Omit the option, or use another --dir."
@@ -155,7 +168,10 @@ final class ClusterStartCommand extends ClusterCommand.DirectoryCommand {
                     gatewayCount.orElse(defaults.gatewayCount()),
                     hasTls || defaults.hasTls(),
                     zoneCount.orElse(defaults.zoneCount()),
-                    ingestServerCount.orElse(defaults.ingestServerCount()));
+                    ingestServerCount.orElse(defaults.ingestServerCount()),
+                    new JournalSettings(
+                            journalDirectory.orElse(defaults.journal().directory()),
+                            journalBytes.orElse(defaults.journal().sizeBytes())));
         } catch (IllegalArgumentException error) {
             throw createUsageError(String.valueOf(error.getMessage()));
         }

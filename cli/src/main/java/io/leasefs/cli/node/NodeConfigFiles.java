@@ -33,6 +33,8 @@ public final class NodeConfigFiles {
     public static final String FAILURE_DOMAIN = "failure.domain";
     public static final String DATA_DIRECTORY = "data.directory";
     public static final String DATA_DIRECTORIES = "data.directories";
+    public static final String JOURNAL_DIRECTORY = "journal.directory";
+    public static final String JOURNAL_SIZE = "journal.size";
     public static final String STORE = "store";
     public static final String CHUNK_SIZE = "chunk.size";
     public static final String LEASE_TIMEOUT = "lease.timeout";
@@ -119,6 +121,15 @@ public final class NodeConfigFiles {
                     "the name",
                     "shared by servers that can fail together: a rack, or a path such as `building-1/rack-7`, outermost first. See [placement](../design/placement.md)"),
             Setting.createRequired(DATA_DIRECTORIES, "one directory per disk"),
+            Setting.createOptional(
+                    JOURNAL_DIRECTORY,
+                    "a directory on an SSD that only this server uses. It holds the [journals](../design/chunk-servers.md#the-journal),"
+                            + " so that no flush waits for a hard disk. Without it each disk holds its own"),
+            new Setting(
+                    JOURNAL_SIZE,
+                    "per disk `4GiB` in `journal.directory`, and `1GiB` without",
+                    "the size of the journals of all disks together. The default takes at most half of the SSD, or 2% of a"
+                            + " data disk. See [sizing](../guides/sizing.md#the-journal)"),
             Setting.createValue(
                     STORE,
                     StoreType.DEFAULT,
@@ -197,6 +208,12 @@ public final class NodeConfigFiles {
         if (Set.copyOf(dataDirectories).size() < dataDirectories.size()) {
             throw file.createError(DATA_DIRECTORIES, "lists a directory more than once");
         }
+        Path journalDirectory = file.hasKey(JOURNAL_DIRECTORY)
+                ? file.getValue(JOURNAL_DIRECTORY, text -> resolveDirectory(file.getPath(), text))
+                : null;
+        if (journalDirectory != null && dataDirectories.contains(journalDirectory)) {
+            throw file.createError(JOURNAL_DIRECTORY, "is also in " + DATA_DIRECTORIES);
+        }
         return new ChunkServerConfig(
                 file.getValue(CLUSTER_ID, NodeConfigFiles::validateIdentifier),
                 name,
@@ -204,6 +221,7 @@ public final class NodeConfigFiles {
                 readFailureDomain(file, name),
                 file.getAddresses(METADATA_ADDRESSES),
                 dataDirectories,
+                journalDirectory,
                 file.getValue(STORE, StoreType::parseName, StoreType.DEFAULT));
     }
 
@@ -218,7 +236,8 @@ public final class NodeConfigFiles {
                     defaults.maxSegmentBytes(),
                     defaults.sliceReplicaCount(),
                     file.getValue(COMPACTION, CompactionMode::parseName, defaults.compactionMode()),
-                    defaults.heapBytes());
+                    defaults.heapBytes(),
+                    file.getSize(JOURNAL_SIZE, defaults.journalBytes()));
         } catch (IllegalArgumentException error) {
             throw file.createError(error);
         }

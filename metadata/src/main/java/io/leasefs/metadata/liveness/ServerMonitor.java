@@ -258,6 +258,7 @@ public final class ServerMonitor {
                 .addAllFailedDisks(usage.getFailedDisksList())
                 .addAllHungDisks(usage.getHungDisksList())
                 .setHasFailingDisk(usage.getHasFailingDisk())
+                .setJournal(usage.getJournal())
                 .build();
     }
 }

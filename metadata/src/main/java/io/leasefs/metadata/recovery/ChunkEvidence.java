@@ -20,8 +20,9 @@ record ChunkEvidence(int chunkIndex, List<FenceResult> answers, boolean isComple
     private static final Comparator<Progress> SHORTEST_FIRST =
             Comparator.comparingLong(Progress::getEndOffset).thenComparingLong(Progress::getFlushPoint);
 
+    /** Counts the answers with stored bytes, which excludes a pipeline that was lost with a journal. */
     long countReplicas() {
-        return streamReplicas().count();
+        return streamReplicas().filter(answer -> !answer.getIsLostWithJournal()).count();
     }
 
     boolean hasContinuousReplica() {
@@ -70,7 +71,7 @@ record ChunkEvidence(int chunkIndex, List<FenceResult> answers, boolean isComple
         return damages.stream()
                 .map(damage -> classifyBytesAt(damage, endOffset))
                 .anyMatch(tail -> tail == ReplicaDamage.Tail.INTACT
-                        || (tail == ReplicaDamage.Tail.INVALID && damages.size() == Protocols.REPLICA_COUNT));
+                        || (tail == ReplicaDamage.Tail.INVALID && countReplicas() == Protocols.REPLICA_COUNT));
     }
 
     /** Returns the greatest flush point that a packet header states as acknowledged, or 0. */

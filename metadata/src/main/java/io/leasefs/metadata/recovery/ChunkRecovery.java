@@ -311,7 +311,7 @@ final class ChunkRecovery {
         }
 
         boolean hasReplica() {
-            return answer != null && answer.getIsPresent();
+            return answer != null && answer.getIsPresent() && !answer.getIsLostWithJournal();
         }
 
         /** Returns whether another fence may find more packets. */

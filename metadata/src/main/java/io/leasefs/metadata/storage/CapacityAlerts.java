@@ -32,6 +32,24 @@ final class CapacityAlerts {
                     "Writes do not complete on these disks: " + joinNames(hungDisks) + ".",
                     "They get no new chunks, and are taken out of service after 60 s. Check the kernel's log."));
         }
+        List<String> failedJournalDisks =
+                listDisks(status, server -> server.getJournal().getFailedDisksList());
+        if (!failedJournalDisks.isEmpty()) {
+            status.addAlerts(
+                    createAlert(
+                            "journal_failed",
+                            "These disks cannot use their configured journal, so their flushes are slower: "
+                                    + joinNames(failedJournalDisks) + ".",
+                            "Mount or replace the device of journal.directory, or free space on it. The server tries again within 5 minutes."));
+        }
+        List<String> fullJournalDisks =
+                listDisks(status, server -> server.getJournal().getFullDisksList());
+        if (!fullJournalDisks.isEmpty()) {
+            status.addAlerts(createAlert(
+                    "journal_full",
+                    "The journals of these disks are nearly full: " + joinNames(fullJournalDisks) + ".",
+                    "Writers avoid these disks, which receive more than they can store. Check them, or add disks."));
+        }
         List<ServerState> usableServers =
                 directory.getServers().stream().filter(ServerState::isUsable).toList();
         long writableCount = usableServers.stream().filter(directory::hasSpace).count();

@@ -36,6 +36,11 @@ public interface Disk {
     /** Opens an existing file for reading and writing. The handle stays valid after a rename or a deletion. */
     DiskFile openFile(String path) throws IOException;
 
+    /** Does what {@link #openFile} does, for writes as those of {@link #createUncachedFile}. */
+    default DiskFile openUncachedFile(String path) throws IOException {
+        return openFile(path);
+    }
+
     /**
      * Returns a range of a file if the disk knows that all of it is in memory, and otherwise null. Never blocks. The
      * buffer may be a view of the page cache: the caller only sends or releases it, and does not read it.

@@ -3,7 +3,7 @@ package io.leasefs.protocol.disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 
-/** An open file of a {@link Disk}. Every method blocks. One thread at a time may use a handle. */
+/** An open file of a {@link Disk}. Every method blocks. One thread at a time may change the file through a handle, and any may read. */
 public interface DiskFile extends ReadableFile {
     /** Writes all remaining bytes of {@code sources}, in order, at {@code position}. A failure may write a prefix. */
     void writeBytes(long position, ByteBuffer... sources) throws IOException;

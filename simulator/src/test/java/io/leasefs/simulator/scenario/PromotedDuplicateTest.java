@@ -120,6 +120,8 @@ class PromotedDuplicateTest {
     }
 
     private static boolean containsBytes(SimulatedDisk disk, byte[] bytes) {
-        return disk.listFileSizes().keySet().stream().anyMatch(path -> Bytes.indexOf(disk.readFile(path), bytes) >= 0);
+        return disk.listFileSizes().keySet().stream()
+                .filter(path -> path.startsWith("replicas/"))
+                .anyMatch(path -> Bytes.indexOf(disk.readFile(path), bytes) >= 0);
     }
 }

@@ -26,6 +26,7 @@ import io.leasefs.testkit.servers.SimulatedMetadataServer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -250,11 +251,11 @@ public abstract class ScenarioFixture {
         }
     }
 
-    /** Returns the path of the file in which {@code server} stores {@code bytes}, synced or not. */
+    /** Returns the path of the file in which {@code server} stores {@code bytes}, synced or not. A journal, which keeps stale copies, comes last. */
     static Optional<String> findStoredBytes(SimulatedChunkServer server, byte[] bytes) {
         return getDisk(server).listFileSizes().keySet().stream()
                 .filter(path -> Bytes.indexOf(getDisk(server).readFile(path), bytes) >= 0)
-                .findFirst();
+                .min(Comparator.comparing(path -> path.endsWith(".journal")));
     }
 
     private static Consumer<Envelope> createRecorder(Predicate<Envelope> predicate, List<Envelope> envelopes) {

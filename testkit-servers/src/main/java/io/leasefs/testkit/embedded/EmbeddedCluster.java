@@ -156,6 +156,7 @@ public final class EmbeddedCluster implements AutoCloseable {
                 name,
                 List.copyOf(metadataAddresses),
                 List.of(directory.resolve(name)),
+                null,
                 StoreType.DEFAULT);
         ChunkServerNode.formatStorage(config);
         return ChunkServerNode.start(

@@ -11,6 +11,7 @@ import java.time.Duration;
  * @param diskCount the disks of each chunk server
  * @param failureDomainCount chunk servers are assigned to this many failure domains in turn
  * @param zoneCount those domains and the metadata servers are assigned to this many zones in turn, or to none
+ * @param hasJournalDisk whether each chunk server has a device for its journals
  */
 public record ClusterOptions(
         int metadataServerCount,
@@ -20,7 +21,8 @@ public record ClusterOptions(
         int zoneCount,
         MetadataSettings metadataSettings,
         ChunkServerSettings chunkServerSettings,
-        StoreType storeType) {
+        StoreType storeType,
+        boolean hasJournalDisk) {
 
     /** Three metadata servers, six chunk servers, 64 KiB chunks, 10 s leases, and servers dead after 30 s. */
     public static final ClusterOptions DEFAULT = new ClusterOptions(
@@ -31,7 +33,8 @@ public record ClusterOptions(
             0,
             new MetadataSettings(64 << 10, Duration.ofSeconds(10), Duration.ofSeconds(30), Duration.ofSeconds(120)),
             ChunkServerSettings.DEFAULT,
-            StoreType.LOG);
+            StoreType.LOG,
+            false);
 
     public ClusterOptions withServerCounts(int metadataServerCount, int chunkServerCount) {
         return new ClusterOptions(
@@ -42,7 +45,8 @@ public record ClusterOptions(
                 zoneCount,
                 metadataSettings,
                 chunkServerSettings,
-                storeType);
+                storeType,
+                hasJournalDisk);
     }
 
     public ClusterOptions withLayout(int diskCount, int failureDomainCount) {
@@ -54,7 +58,8 @@ public record ClusterOptions(
                 zoneCount,
                 metadataSettings,
                 chunkServerSettings,
-                storeType);
+                storeType,
+                hasJournalDisk);
     }
 
     public ClusterOptions withZoneCount(int count) {
@@ -66,7 +71,8 @@ public record ClusterOptions(
                 count,
                 metadataSettings,
                 chunkServerSettings,
-                storeType);
+                storeType,
+                hasJournalDisk);
     }
 
     /** Returns the {@code failure.domain} of the chunk server at {@code index}. */
@@ -89,7 +95,21 @@ public record ClusterOptions(
                 zoneCount,
                 metadataSettings,
                 chunkServerSettings,
-                storeType);
+                storeType,
+                hasJournalDisk);
+    }
+
+    public ClusterOptions withJournalDisk(boolean isPresent) {
+        return new ClusterOptions(
+                metadataServerCount,
+                chunkServerCount,
+                diskCount,
+                failureDomainCount,
+                zoneCount,
+                metadataSettings,
+                chunkServerSettings,
+                storeType,
+                isPresent);
     }
 
     public ClusterOptions withStoreType(StoreType storeType) {
@@ -101,6 +121,7 @@ public record ClusterOptions(
                 zoneCount,
                 metadataSettings,
                 chunkServerSettings,
-                storeType);
+                storeType,
+                hasJournalDisk);
     }
 }

@@ -26,6 +26,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A production {@link ChunkServer} on simulated disks. If it cannot start, its process exits. */
 public final class SimulatedChunkServer extends SimulatedNode {
@@ -41,6 +43,7 @@ public final class SimulatedChunkServer extends SimulatedNode {
     private final ChunkServerConfig config;
     private final ChunkServerSettings settings;
     private final List<SimulatedDisk> disks;
+    private final @Nullable SimulatedDisk journalDisk;
     private final Map<SimulatedHost, ReportedState> reportsByDestination = new HashMap<>();
     private Map<ChunkId, ReplicaState> reportedReplicas = Map.of();
     private long storageId;
@@ -54,11 +57,22 @@ public final class SimulatedChunkServer extends SimulatedNode {
         disks = IntStream.range(0, options.diskCount())
                 .mapToObj(index -> new SimulatedDisk(scheduler, host.getName() + "-disk-" + index))
                 .toList();
+        journalDisk = options.hasJournalDisk() ? new SimulatedDisk(scheduler, host.getName() + "-journal") : null;
         formatDisks();
     }
 
+    /** Returns the data disks. */
     public List<SimulatedDisk> getDisks() {
         return disks;
+    }
+
+    public @Nullable SimulatedDisk findJournalDisk() {
+        return journalDisk;
+    }
+
+    /** Returns the data disks and any journal disk. */
+    public List<SimulatedDisk> listDevices() {
+        return Stream.concat(disks.stream(), Stream.ofNullable(journalDisk)).toList();
     }
 
     /** Returns the storage id with which the server last started, or 0. */
@@ -88,9 +102,10 @@ public final class SimulatedChunkServer extends SimulatedNode {
                 .toList();
     }
 
-    /** Returns whether {@code path} is a replica file, a log segment, a dedicated file, or one of the two copies of a log's checkpoint. */
+    /** Returns whether {@code path} is a replica file, a journal, a log segment, a dedicated file, or one of the two copies of a log's checkpoint. */
     public static boolean isReplicaStorage(String path) {
         return path.startsWith(REPLICA_DIRECTORY)
+                || path.endsWith(".journal")
                 || path.endsWith(".segment")
                 || path.endsWith(".replica")
                 || path.endsWith("checkpoint.0");
@@ -99,7 +114,7 @@ public final class SimulatedChunkServer extends SimulatedNode {
     @Override
     public void cutPower() {
         super.cutPower();
-        disks.forEach(SimulatedDisk::losePower);
+        listDevices().forEach(SimulatedDisk::losePower);
     }
 
     /** Crashes the process, and replaces {@code replacedDisks} and any failed or blank disk with formatted, empty ones. */
@@ -151,6 +166,7 @@ public final class SimulatedChunkServer extends SimulatedNode {
                 process,
                 process.getAllocator(),
                 process.attachDisks(disks),
+                journalDisk == null ? List.of() : Collections.nCopies(disks.size(), journalDisk.attachDisk(process)),
                 config,
                 settings,
                 SimulatedCredentials.GRANT_SIGNER);

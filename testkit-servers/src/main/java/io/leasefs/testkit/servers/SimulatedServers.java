@@ -152,6 +152,7 @@ public class SimulatedServers {
                 failureDomain,
                 getMetadataAddresses(),
                 List.of(),
+                null,
                 options.storeType());
         var server = new SimulatedChunkServer(scheduler, host, config, options);
         server.setDiscardListener((replica, keptExtent) -> discardChecker.checkDiscard(server, replica, keptExtent));

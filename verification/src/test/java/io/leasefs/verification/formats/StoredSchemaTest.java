@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import io.leasefs.chunkserver.wire.JournalState;
 import io.leasefs.chunkserver.wire.SealRecord;
 import io.leasefs.metadata.wire.ImageBlock;
 import io.leasefs.metadata.wire.LogEntry;
@@ -23,6 +24,7 @@ class StoredSchemaTest {
         describeMessage(LogEntry.getDescriptor(), lines);
         describeMessage(ImageBlock.getDescriptor(), lines);
         SealRecord.getDescriptor().getFile().getMessageTypes().forEach(message -> describeMessage(message, lines));
+        JournalState.getDescriptor().getFile().getMessageTypes().forEach(message -> describeMessage(message, lines));
         Files.write(Path.of("target/stored-fields.txt"), lines);
 
         assertThat(lines)

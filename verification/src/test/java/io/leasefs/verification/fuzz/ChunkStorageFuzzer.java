@@ -104,7 +104,9 @@ public final class ChunkStorageFuzzer {
     }
 
     private static void mutateReplicaFile(SimulatedDisk disk, FuzzInput input) throws IOException {
-        String path = input.readElement(List.copyOf(disk.listFileSizes().keySet()));
+        String path = input.readElement(disk.listFileSizes().keySet().stream()
+                .filter(name -> name.startsWith("replicas/"))
+                .toList());
         byte[] bytes = disk.readFile(path);
         switch (bytes.length < Checksums.FOOTER_TRAILER_BYTES ? 0 : input.readIndex(8)) {
             case 0 -> {

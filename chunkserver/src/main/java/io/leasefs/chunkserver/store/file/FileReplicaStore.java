@@ -5,11 +5,15 @@ import com.google.common.cache.CacheBuilder;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.disk.StoppableLoop;
 import io.leasefs.chunkserver.store.DamagedReplicaException;
+import io.leasefs.chunkserver.store.JournalStatus;
 import io.leasefs.chunkserver.store.ReplicaHeader;
 import io.leasefs.chunkserver.store.ReplicaStore;
 import io.leasefs.chunkserver.store.StoredReplica;
 import io.leasefs.chunkserver.store.UnsealedReplica;
 import io.leasefs.chunkserver.store.file.ReplicaFileName.Kind;
+import io.leasefs.chunkserver.store.journal.Journal;
+import io.leasefs.chunkserver.store.journal.JournalOptions;
+import io.leasefs.chunkserver.store.journal.JournalSet;
 import io.leasefs.chunkserver.store.packet.FailedBlocks;
 import io.leasefs.chunkserver.store.packet.IndexFooter;
 import io.leasefs.chunkserver.store.packet.PacketIndex;
@@ -17,26 +21,26 @@ import io.leasefs.chunkserver.store.packet.PacketReader;
 import io.leasefs.protocol.disk.AttachedDisk;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
+import io.leasefs.protocol.disk.ReadableFile;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
- * A store with one file per replica. A flush costs one write and one fdatasync, and a chunk is contiguous on disk. Only
- * a replica that is being appended to holds a file descriptor.
+ * One file per replica, behind a journal. A creation, a flush and a fence each cost a record in the journal, whose syncs they share.
+ * The {@link Destager} copies the packets to the files in large pieces. Copies and bulk writes go to their files directly. A sealed
+ * replica needs only its file.
  */
 public final class FileReplicaStore implements ReplicaStore {
     public static final String DIRECTORY = ReplicaFileName.DIRECTORY;
 
-    private static final Logger LOG = LoggerFactory.getLogger(FileReplicaStore.class);
     private static final int INDEX_CACHE_BYTES = 16 << 20;
     private static final long MIN_DELETE_RETRY_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long MAX_DELETE_RETRY_NANOS = Duration.ofHours(1).toNanos();
@@ -46,6 +50,8 @@ public final class FileReplicaStore implements ReplicaStore {
     final Disk disk;
     final ByteBufAllocator allocator;
     final DirectorySyncer directorySyncer;
+    final JournalSet journals;
+    final Destager destager;
 
     /** One permit per file that may stay open between appends. Nothing waits for a permit. */
     final Semaphore openFilePermits;
@@ -59,9 +65,21 @@ public final class FileReplicaStore implements ReplicaStore {
 
     private final FailedBlocks failedBlocks = new FailedBlocks();
     private final StoppableLoop maintenanceLoop;
+    private final Predicate<ReplicaHeader> isJournaled;
+    private CompletableFuture<Void> lastReleases = CompletableFuture.completedFuture(null);
+    private Consumer<IOException> reloadListener = _ -> {};
 
-    /** @param maxOpenFiles beyond this many, a replica opens and closes its file for each sync */
-    public FileReplicaStore(EventLoop loop, ByteBufAllocator allocator, AttachedDisk attachedDisk, int maxOpenFiles) {
+    /**
+     * @param maxOpenFiles beyond this many, a replica that bypasses the journal opens and closes its file for each sync
+     * @param isJournaled selects the replicas that use the journal. Each flush of another one syncs its file.
+     */
+    public FileReplicaStore(
+            EventLoop loop,
+            ByteBufAllocator allocator,
+            AttachedDisk attachedDisk,
+            int maxOpenFiles,
+            JournalOptions journalOptions,
+            Predicate<ReplicaHeader> isJournaled) {
         this.loop = loop;
         this.maintenanceLoop = new StoppableLoop(loop);
         this.allocator = allocator;
@@ -69,6 +87,15 @@ public final class FileReplicaStore implements ReplicaStore {
         this.disk = attachedDisk.disk();
         this.directorySyncer = new DirectorySyncer(loop, attachedDisk);
         this.openFilePermits = new Semaphore(maxOpenFiles);
+        this.isJournaled = isJournaled;
+        this.destager = new Destager(maintenanceLoop, this::trimJournals);
+        this.journals = new JournalSet(
+                loop,
+                maintenanceLoop,
+                attachedDisk,
+                journalOptions,
+                destager::findDueBacklogs,
+                error -> reloadListener.accept(error));
     }
 
     /** Creates an empty store, and refuses a disk that holds replicas. Blocks. */
@@ -82,21 +109,18 @@ public final class FileReplicaStore implements ReplicaStore {
 
     @Override
     public CompletableFuture<List<StoredReplica>> loadReplicas() {
-        List<StoredReplica> replicas = new ArrayList<>();
-        return DiskTasks.submitTask(attachedDisk.writeExecutor(), loop, () -> listReplicaFiles(replicas))
-                .thenCompose(fileNames -> {
-                    List<CompletableFuture<Void>> scans = fileNames.stream()
-                            .map(fileName -> new UnsealedReplicaFile(this, fileName, attachedDisk.writeExecutor())
-                                    .loadInto(replicas))
-                            .toList();
-                    return CompletableFuture.allOf(scans.toArray(CompletableFuture[]::new))
-                            .thenApply(_ -> replicas);
-                });
+        return InventoryLoader.loadInventory(this);
     }
 
     @Override
     public CompletableFuture<UnsealedReplica> createReplica(ReplicaHeader header) {
-        return createFile(Kind.OPEN, header, attachedDisk.writeExecutor());
+        Journal journal = journals.findActiveJournal();
+        if (journal == null || !isJournaled.test(header)) {
+            return createFile(Kind.OPEN, header, attachedDisk.writeExecutor());
+        }
+        var replica =
+                new UnsealedReplicaFile(this, createName(Kind.OPEN, header).withJournal(journal.getId()), null);
+        return replica.createInJournal(journal).thenApply(_ -> replica);
     }
 
     @Override
@@ -109,32 +133,75 @@ public final class FileReplicaStore implements ReplicaStore {
         maintenanceLoop.stopTimers();
     }
 
-    PacketReader openReader(String path, StoredReplica replica, long serialNumber) throws IOException {
+    @Override
+    public boolean isInventoryProvisional() {
+        return journals.isProvisional();
+    }
+
+    @Override
+    public boolean hasLostRecords() {
+        return journals.hasLostRecords();
+    }
+
+    @Override
+    public JournalStatus describeJournal() {
+        return journals.describeStatus(destager.sumUnwrittenBytes());
+    }
+
+    @Override
+    public void setReloadListener(Consumer<IOException> listener) {
+        reloadListener = listener;
+    }
+
+    PacketReader openReader(DiskTasks.Task<? extends ReadableFile> opener, StoredReplica replica, long serialNumber)
+            throws IOException {
         try {
             return new PacketReader(
                     allocator,
-                    disk.openFile(path),
+                    opener.call(),
                     replica.getChunkId(),
                     replica.getPacketEpoch(),
                     serialNumber,
                     failedBlocks);
         } catch (IOException e) {
-            throw DamagedReplicaException.classifyReadError("cannot open replica file " + path + ": " + e, e);
+            throw DamagedReplicaException.classifyReadError(
+                    "cannot open the replica file of chunk " + replica.getChunkId() + ": " + e, e);
         }
+    }
+
+    /** Returns {@code release}, which never fails. */
+    CompletableFuture<Void> recordRelease(CompletableFuture<Void> release) {
+        lastReleases = lastReleases.isDone() ? release : CompletableFuture.allOf(lastReleases, release);
+        return release;
+    }
+
+    /** A deletion waits for this, because a replay would otherwise create the replica again from its earlier records. Never fails. */
+    CompletableFuture<Void> waitForReleases() {
+        return lastReleases;
     }
 
     /** Runs {@code change} at background priority, and then makes its effect on the directory durable. */
     CompletableFuture<Void> changeDirectory(DiskTasks.Action change) {
         return DiskTasks.submitAction(attachedDisk.backgroundExecutor(), loop, change)
-                .thenCompose(_ -> directorySyncer.syncDirectory());
+                .thenCompose(_ -> directorySyncer.syncDirectoryLater());
     }
 
-    private CompletableFuture<UnsealedReplica> createFile(Kind kind, ReplicaHeader header, Executor appendExecutor) {
-        var fileName = new ReplicaFileName(kind, loop.getSecretRandom().nextLong(1, Long.MAX_VALUE), header);
-        return DiskTasks.submitAction(appendExecutor, loop, () -> {
+    private void trimJournals() {
+        journals.trimIfUseful();
+    }
+
+    private ReplicaFileName createName(Kind kind, ReplicaHeader header) {
+        return new ReplicaFileName(kind, loop.getSecretRandom().nextLong(1, Long.MAX_VALUE), header);
+    }
+
+    private CompletableFuture<UnsealedReplica> createFile(Kind kind, ReplicaHeader header, Executor executor) {
+        ReplicaFileName fileName = createName(kind, header);
+        return DiskTasks.submitAction(executor, loop, () -> {
                     try (DiskFile file = disk.createFile(fileName.getPath())) {
                         // Without a file system journal, a directory sync stores the name but not the inode.
-                        file.sync();
+                        if (kind == Kind.OPEN) {
+                            file.sync();
+                        }
                     }
                 })
                 .thenCompose(_ ->
@@ -144,7 +211,7 @@ public final class FileReplicaStore implements ReplicaStore {
                         deleteAbandonedFile(fileName.getPath(), MIN_DELETE_RETRY_NANOS);
                     }
                 })
-                .thenApply(_ -> new UnsealedReplicaFile(this, fileName, appendExecutor));
+                .thenApply(_ -> new UnsealedReplicaFile(this, fileName, fileName));
     }
 
     /** Deletes the file of a failed creation, and retries until that succeeds or the disk is out of service. */
@@ -155,38 +222,5 @@ public final class FileReplicaStore implements ReplicaStore {
                 _ -> {},
                 _ -> maintenanceLoop.schedule(
                         retryNanos, () -> deleteAbandonedFile(path, Math.min(2 * retryNanos, MAX_DELETE_RETRY_NANOS))));
-    }
-
-    /** Adds the sealed replicas to {@code inventory}, and returns the names of the unsealed ones. */
-    private List<ReplicaFileName> listReplicaFiles(List<StoredReplica> inventory) throws IOException {
-        List<ReplicaFileName> fileNames = new ArrayList<>();
-        for (String name : disk.listDirectory(ReplicaFileName.DIRECTORY)) {
-            ReplicaFileName fileName = ReplicaFileName.parseName(name);
-            if (fileName == null) {
-                LOG.warn("Ignoring the unknown file {} on disk {}", name, disk.getName());
-            } else if (fileName.kind() == Kind.TEMPORARY) {
-                deleteTemporaryFile(fileName);
-            } else {
-                if (fileName.kind().hasPipeline()) {
-                    // The previous process may have ended between a failed sync and its truncation.
-                    disk.dropCleanPages(fileName.getPath());
-                    fileNames.add(fileName);
-                } else {
-                    inventory.add(new SealedReplicaFile(this, fileName));
-                }
-            }
-        }
-        // The previous process may have ended between a rename and its sync.
-        disk.syncDirectory(ReplicaFileName.DIRECTORY);
-        return fileNames;
-    }
-
-    /** A file whose inode is unreadable cannot be deleted. It costs only its space. */
-    private void deleteTemporaryFile(ReplicaFileName fileName) {
-        try {
-            disk.deleteFile(fileName.getPath());
-        } catch (IOException error) {
-            LOG.warn("Cannot delete {} on disk {}: {}", fileName.getPath(), disk.getName(), error.toString());
-        }
     }
 }

@@ -141,7 +141,7 @@ final class SealedReplicaFile implements SealedReplica {
     @Override
     public CompletableFuture<Void> deleteReplica() {
         store.indexCache.invalidate(serialNumber);
-        return store.changeDirectory(() -> store.disk.deleteFile(getPath()));
+        return store.waitForReleases().thenCompose(_ -> store.changeDirectory(() -> store.disk.deleteFile(getPath())));
     }
 
     private LoadedIndex loadIndex(PacketReader reader) throws IOException {
@@ -168,7 +168,7 @@ final class SealedReplicaFile implements SealedReplica {
     }
 
     private synchronized PacketReader openReader() throws IOException {
-        return store.openReader(getPath(), this, serialNumber);
+        return store.openReader(() -> store.disk.openFile(getPath()), this, serialNumber);
     }
 
     private synchronized void renameToCorrupt() throws IOException {

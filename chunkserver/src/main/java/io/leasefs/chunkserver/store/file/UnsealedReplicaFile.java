@@ -1,47 +1,106 @@
 package io.leasefs.chunkserver.store.file;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.store.ReplicaHeader;
 import io.leasefs.chunkserver.store.ReplicaStore;
 import io.leasefs.chunkserver.store.SealedReplica;
 import io.leasefs.chunkserver.store.file.ReplicaFileName.Kind;
+import io.leasefs.chunkserver.store.journal.Journal;
+import io.leasefs.chunkserver.store.journal.JournalExtent;
+import io.leasefs.chunkserver.store.journal.ReplayedReplica;
 import io.leasefs.chunkserver.store.packet.AbstractUnsealedReplica;
 import io.leasefs.chunkserver.store.packet.IndexFooter;
 import io.leasefs.chunkserver.store.packet.PacketIndex;
 import io.leasefs.chunkserver.store.packet.PacketReader;
+import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.disk.DiskFile;
 import io.leasefs.protocol.disk.DiskFullException;
+import io.leasefs.protocol.wire.ReplicaDamage;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A file of packets, stored as they arrive. */
+/**
+ * A file of packets, whose creation, fences and latest packets may still be only in a journal.
+ *
+ * <p>Invariant: the file's name has the journal's id until the file is complete and synced. So a load knows exactly which replicas a
+ * lost journal may have shortened.
+ */
 final class UnsealedReplicaFile extends AbstractUnsealedReplica {
     private static final Logger LOG = LoggerFactory.getLogger(UnsealedReplicaFile.class);
 
+    /** A writer that has never flushed bypasses the journal with deferred writes of this size. */
+    private static final int MIN_BULK_BYTES = 1 << 20;
+
+    /** A copy is synced at this interval, so that its last sync does not hold the disk. */
+    private static final int MAX_UNSYNCED_COPY_BYTES = 8 << 20;
+
+    final long serialNumber;
+    final ReplicaFile file;
+
     private final FileReplicaStore store;
-    private final Executor appendExecutor;
-    private final long serialNumber;
-    private final long journalId;
 
-    /** Guarded by this object's monitor, which only disk tasks take, so that no open falls within a rename. */
-    private String path;
+    /** Orders the operations that change the file or its name. Journal records do not wait for them. */
+    private final AsyncSemaphore fileOperations = new AsyncSemaphore(1);
 
-    /** Open between appends if the store had a permit. */
-    private @Nullable DiskFile appendFile;
+    /** The name that the file should have. The header is the latest durable one. */
+    private volatile ReplicaFileName name;
 
-    UnsealedReplicaFile(FileReplicaStore store, ReplicaFileName fileName, Executor appendExecutor) {
-        super(store.loop, store.attachedDisk, fileName.header(), fileName.serialNumber());
+    private @Nullable ReplicaFileName durableName;
+    private volatile @Nullable Backlog backlog;
+    private boolean isTailLost;
+    private long provenBytes;
+    private long unsyncedCopyBytes;
+    private int pendingHeaderCount;
+    private boolean areAppendsStopped;
+
+    /** Whether the file is about to lose the journal's id, after which a replay would ignore a fence record. */
+    private boolean isDetaching;
+
+    private @Nullable IOException failure;
+
+    /** Open between direct appends if the store had a permit. */
+    private volatile @Nullable DiskFile appendFile;
+
+    /** @param storedName the durable name of the file, or null if it does not exist */
+    UnsealedReplicaFile(FileReplicaStore store, ReplicaFileName name, @Nullable ReplicaFileName storedName) {
+        super(store.loop, store.attachedDisk, name.header(), name.serialNumber());
         this.store = store;
-        this.appendExecutor = appendExecutor;
-        this.serialNumber = fileName.serialNumber();
-        this.journalId = fileName.journalId();
-        this.path = fileName.getPath();
+        this.serialNumber = name.serialNumber();
+        this.name = name;
+        this.durableName = storedName;
+        this.file = new ReplicaFile(store.disk, storedName);
+    }
+
+    /** Makes a new replica durable with one record. After a failure the replica is not used. */
+    CompletableFuture<Void> createInJournal(Journal journal) {
+        var newBacklog = new Backlog(store, this, journal, new ReplayedReplica());
+        backlog = newBacklog;
+        return appendHeader(newBacklog, getHeader(), false).whenComplete((_, error) -> {
+            if (error != null) {
+                DiskTasks.handleCompletion(store.loop, detachBacklog(), () -> {});
+            }
+        });
+    }
+
+    /** Precedes {@link #loadInto}. {@code journal} is null unless the name has the id of one that the load could open. */
+    void attachRecords(@Nullable Journal journal, ReplayedReplica replayed) {
+        areAppendsStopped = true;
+        isTailLost = name.journalId() != ReplicaFileName.NO_JOURNAL && (journal == null || journal.hasLostRecords());
+        provenBytes = replayed.getSyncedBytes();
+        backlog = journal == null ? null : new Backlog(store, this, journal, replayed);
     }
 
     @Override
@@ -49,95 +108,182 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
         return store;
     }
 
+    /** Returns whether no operation on the file is running. */
+    boolean isIdle() {
+        return fileOperations.isIdle();
+    }
+
+    /** Returns whether {@link #syncBacklog} would release a record or the journal. */
+    boolean needsDestaging() {
+        Backlog current = backlog;
+        return current != null && (areAppendsStopped || current.getRetainedAddress() != Journal.NO_ADDRESS);
+    }
+
+    /** Makes the replica refuse further packets, fences and seals. Its backlog is still destaged. */
+    void failReplica(IOException cause) {
+        failure = cause;
+        markFailed();
+    }
+
+    boolean areIntactPackets(long position, ByteBuf packets) {
+        return verifyStoredPackets(position, packets);
+    }
+
+    /** Creates the file if it does not exist. Only an operation on the file calls it. Blocks. */
+    void createFile() throws IOException {
+        if (!file.isCreated()) {
+            file.storeName(name);
+        }
+    }
+
+    CompletableFuture<Void> writeStep() {
+        return runFileOperation(() -> backlog == null ? completedFuture(null) : backlog.writeStep());
+    }
+
+    /** A reserved replica repeats its header instead, which costs the data disk nothing. */
+    CompletableFuture<Void> releaseOldestRecords() {
+        Backlog current = requireNonNull(backlog);
+        return areAppendsStopped || current.journal.isFailed() || current.tail.findFirstExtent() != null
+                ? syncBacklog(() -> {})
+                : runFileOperation(() -> appendHeader(current, name.header(), true)
+                        .exceptionallyCompose(_ -> syncRecords(current, () -> {})));
+    }
+
+    /**
+     * Makes the file hold the journal's present records durably, and leaves the journal if no more packets can follow.
+     *
+     * @param syncListener runs when only the directory's sync remains
+     */
+    CompletableFuture<Void> syncBacklog(Runnable syncListener) {
+        return runFileOperation(() -> backlog == null ? completedFuture(null) : syncRecords(backlog, syncListener));
+    }
+
     @Override
     protected <T> T readStoredPackets(PacketRead<T> read) throws IOException {
-        try (PacketReader reader = openReader()) {
+        Backlog current = backlog;
+        try (PacketReader reader =
+                store.openReader(current == null ? file::openFile : current.tail::openBytes, this, serialNumber)) {
             return read.readFrom(reader);
         }
     }
 
     @Override
-    protected CompletableFuture<?> storePackets(long position, List<ByteBuffer> packets, boolean isUrgent) {
-        return DiskTasks.submitAction(appendExecutor, store.loop, () -> {
-            DiskFile file = appendFile != null ? appendFile : store.disk.openFile(getPath());
-            if (appendFile == null && store.openFilePermits.tryAcquire()) {
-                appendFile = file;
-            }
-            try {
-                file.appendDurably(position, packets.toArray(ByteBuffer[]::new));
-            } finally {
-                if (appendFile == null) {
-                    closeFile(file);
-                }
-            }
-        });
+    protected @Nullable Executor findReadExecutor(long endPosition) {
+        Backlog current = backlog;
+        JournalExtent extent = current == null ? null : current.tail.findFirstExtent();
+        return current != null && extent != null && current.journal.isExternal() && extent.position() < endPosition
+                ? current.journal.getReadExecutor()
+                : null;
     }
 
     @Override
+    protected long getWriteLimitBytes(boolean isUrgent) {
+        Backlog current = backlog;
+        if (current == null) {
+            return Long.MAX_VALUE;
+        }
+        return isUrgent || hasFlushed()
+                ? current.journal.getMaxAppendBytes() / 2
+                : 2 * Destager.getStepBytes(current.journal);
+    }
+
+    @Override
+    protected CompletableFuture<?> storePackets(long position, List<ByteBuffer> packets, boolean isUrgent) {
+        IOException cause = failure;
+        if (cause != null) {
+            return CompletableFuture.runAsync(() -> {}, store.loop).thenCompose(_ -> failedFuture(cause));
+        }
+        long byteCount = packets.stream().mapToLong(ByteBuffer::remaining).sum();
+        if (name.kind() == Kind.TEMPORARY) {
+            return appendToCopy(position, byteCount, packets);
+        }
+        boolean isBulk = !isUrgent && byteCount >= MIN_BULK_BYTES && !hasFlushed() && !statesFlush(packets);
+        // Version 1 has no tags, so only the offset of an earlier packet tells a new packet from one of an earlier
+        // pass.
+        boolean needsAnchor = position == 0 && getPacketEpoch() == Packets.NO_EPOCH;
+        Backlog current = backlog;
+        return current == null || isBulk || needsAnchor || byteCount > current.journal.getMaxAppendBytes()
+                ? appendDirectly(position, packets, isBulk)
+                : current.appendPackets(position, (int) byteCount, packets, isUrgent);
+    }
+
+    @Override
+    protected void promoteWrite() {
+        Backlog current = backlog;
+        if (current != null) {
+            current.journal.promotePackets(serialNumber);
+        }
+    }
+
+    /** After a read error only a write to the data disk shows that the disk works. */
+    @Override
     protected CompletableFuture<?> storeHeader(ReplicaHeader newHeader) {
-        var fencedName = new ReplicaFileName(Kind.FENCED, serialNumber, newHeader).withJournal(journalId);
-        return DiskTasks.submitAction(appendExecutor, store.loop, () -> renameFile(fencedName))
-                .thenCompose(_ -> store.directorySyncer.syncDirectory());
+        Backlog current = backlog;
+        ReplicaDamage damage = getDamage();
+        return current == null || isDetaching || (damage != null && damage.getHasReadError())
+                ? storeHeaderInName(newHeader)
+                : appendHeader(current, newHeader, true).exceptionallyCompose(_ -> storeHeaderInName(newHeader));
     }
 
     @Override
     protected CompletableFuture<SealedReplica> storeSeal(PacketIndex sealedIndex) {
-        return DiskTasks.submitTask(store.attachedDisk.backgroundExecutor(), store.loop, () -> {
-                    var sealedName = new ReplicaFileName(
-                            Kind.SEALED,
-                            serialNumber,
-                            getHeader(),
-                            tryAppendFooter(sealedIndex) ? null : sealedIndex.extent());
-                    renameFile(sealedName);
-                    return sealedName;
-                })
-                .thenCompose(sealedName ->
-                        store.directorySyncer.syncDirectory().thenApply(_ -> new SealedReplicaFile(store, sealedName)));
-    }
-
-    /** Returns false if the disk is full. The file then ends with its last packet. */
-    private boolean tryAppendFooter(PacketIndex sealedIndex) throws IOException {
-        try (DiskFile file = store.disk.openFile(getPath())) {
-            file.truncate(sealedIndex.packetBytes());
-            try {
-                file.appendDurably(
-                        sealedIndex.packetBytes(), IndexFooter.encodeFooter(getChunkId(), getVersion(), sealedIndex));
-                return true;
-            } catch (DiskFullException _) {
-                file.truncate(sealedIndex.packetBytes());
-                file.sync();
-                return false;
+        DiskTasks.Action seal = () -> {
+            Backlog current = backlog;
+            if (current != null) {
+                current.checkExtentsIntact();
             }
-        }
+            var sealedName = new ReplicaFileName(
+                    Kind.SEALED, serialNumber, getHeader(), tryAppendFooter(sealedIndex) ? null : sealedIndex.extent());
+            file.storeName(sealedName);
+            name = sealedName;
+        };
+        return runFileOperation(() -> (backlog == null
+                        ? DiskTasks.submitAction(store.attachedDisk.backgroundExecutor(), store.loop, seal)
+                        : backlog.writeSteps(sealedIndex.packetBytes(), seal))
+                .thenCompose(_ -> store.directorySyncer.syncDirectoryLater())
+                .thenApply(_ -> {
+                    DiskTasks.handleCompletion(store.loop, detachBacklog(), () -> {});
+                    return new SealedReplicaFile(store, name);
+                }));
     }
 
+    /** The file goes first: without its records it would be a short replica that looks complete. */
     @Override
     protected CompletableFuture<Void> removeStoredReplica() {
-        return store.changeDirectory(() -> store.disk.deleteFile(getPath()));
+        return runFileOperation(() -> (file.isCreated()
+                        ? store.changeDirectory(file::deleteFile)
+                        : CompletableFuture.<Void>completedFuture(null))
+                .thenCompose(_ -> CompletableFuture.allOf(detachBacklog(), store.waitForReleases())));
     }
 
     @Override
     protected void syncLoadedPackets() throws IOException {
-        try (DiskFile file = store.disk.openFile(getPath())) {
-            file.sync();
+        if (file.isCreated()) {
+            file.syncFile();
         }
     }
 
     @Override
+    protected boolean isSyncProven(long position) {
+        return position < provenBytes;
+    }
+
+    @Override
     protected boolean isTailLost() {
-        return journalId != ReplicaFileName.NO_JOURNAL;
+        return isTailLost;
     }
 
     @Override
     protected void releaseAppendResources() {
-        DiskFile file = appendFile;
-        if (file != null) {
+        areAppendsStopped = true;
+        DiskFile openFile = appendFile;
+        if (openFile != null) {
             appendFile = null;
             // An aborted append may still use the file. This task is then aborted too, and the volume closes the file.
             DiskTasks.handleResult(
                     store.loop,
-                    DiskTasks.submitAction(appendExecutor, store.loop, () -> {
-                        closeFile(file);
+                    DiskTasks.submitAction(store.attachedDisk.backgroundExecutor(), store.loop, () -> {
+                        closeFile(openFile);
                         store.openFilePermits.release();
                     }),
                     _ -> {},
@@ -145,28 +291,175 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
         }
     }
 
-    /** Everything acknowledged is already synced, so a failure loses nothing. */
-    private void closeFile(DiskFile file) {
+    private <T extends @Nullable Object> CompletableFuture<T> runFileOperation(
+            Supplier<CompletableFuture<T>> operation) {
+        return fileOperations.runOperation(1, operation);
+    }
+
+    private boolean hasFlushed() {
+        return getDurable().getFlushPoint() > 0 || getAcknowledgedFlushPoint() > 0;
+    }
+
+    /** Returns whether the first packet shows that its writer has flushed to an earlier chunk. */
+    private static boolean statesFlush(List<ByteBuffer> packets) {
+        ByteBuf bytes = Unpooled.wrappedBuffer(packets.toArray(ByteBuffer[]::new));
+        return Packets.getAcknowledgedFlushPoint(bytes, 0) > 0;
+    }
+
+    private ReplicaFileName createName(ReplicaHeader header) {
+        return new ReplicaFileName(header.isFenced() ? Kind.FENCED : Kind.OPEN, serialNumber, header)
+                .withJournal(name.journalId());
+    }
+
+    private CompletableFuture<Void> appendHeader(Backlog current, ReplicaHeader header, boolean mayUseReserve) {
+        pendingHeaderCount++;
+        return current.appendHeader(header, mayUseReserve).whenComplete((_, error) -> {
+            pendingHeaderCount--;
+            if (error == null) {
+                name = createName(header);
+            }
+        });
+    }
+
+    private CompletableFuture<Void> storeHeaderInName(ReplicaHeader header) {
+        store.directorySyncer.expediteRequests();
+        return runFileOperation(() -> {
+            ReplicaFileName newName = createName(header);
+            boolean isCopy = name.kind() == Kind.TEMPORARY;
+            boolean needsSync = isCopy || durableName == null;
+            Executor executor = isCopy ? store.attachedDisk.backgroundExecutor() : store.attachedDisk.writeExecutor();
+            return DiskTasks.submitAction(executor, store.loop, () -> {
+                        if (needsSync) {
+                            createFile();
+                            file.syncFile();
+                        }
+                        file.storeName(newName);
+                        name = newName;
+                    })
+                    .whenComplete((_, error) -> {
+                        Backlog current = backlog;
+                        if (error != null && current != null) {
+                            current.discardWrittenSteps();
+                        }
+                    })
+                    .thenCompose(_ -> store.directorySyncer.syncDirectory())
+                    .thenRun(() -> durableName = newName);
+        });
+    }
+
+    private CompletableFuture<Void> syncRecords(Backlog current, Runnable syncListener) {
+        long endPosition = current.tail.getEndPosition();
+        boolean isComplete = areAppendsStopped;
+        return current.writeSteps(endPosition, file::syncFile).thenCompose(_ -> {
+            syncListener.run();
+            isDetaching = isComplete && pendingHeaderCount == 0;
+            if (isDetaching && !isTailLost) {
+                name = name.withJournal(
+                        current.hasDamagedExtent() ? ReplicaFileName.LOST_JOURNAL : ReplicaFileName.NO_JOURNAL);
+            }
+            long headerAddress = current.getHeaderAddress();
+            return storeName(false).thenRun(() -> {
+                current.releaseRecords(endPosition, headerAddress);
+                if (isDetaching) {
+                    DiskTasks.handleCompletion(store.loop, detachBacklog(), () -> {});
+                }
+            });
+        });
+    }
+
+    /** Makes the present name durable. The file must have been synced since its creation, or a directory's sync may omit its inode. */
+    private CompletableFuture<Void> storeName(boolean isUrgent) {
+        ReplicaFileName newName = name;
+        if (newName.equals(durableName)) {
+            return completedFuture(null);
+        }
+        CompletableFuture<Void> rename = file.hasName(newName)
+                ? completedFuture(null)
+                : DiskTasks.submitAction(
+                        store.attachedDisk.backgroundExecutor(), store.loop, () -> file.storeName(newName));
+        return rename.thenCompose(_ ->
+                        isUrgent ? store.directorySyncer.syncDirectory() : store.directorySyncer.syncDirectoryLater())
+                .thenRun(() -> durableName = newName);
+    }
+
+    private CompletableFuture<Void> detachBacklog() {
+        Backlog current = backlog;
+        backlog = null;
+        return current == null ? completedFuture(null) : current.detachBacklog();
+    }
+
+    /** Bypasses the journal. Its earlier extents go first, so that the file has no gap. */
+    private CompletableFuture<Void> appendDirectly(long position, List<ByteBuffer> packets, boolean isBulk) {
+        Executor executor = isBulk ? store.attachedDisk.backgroundExecutor() : store.attachedDisk.writeExecutor();
+        store.directorySyncer.expediteRequests();
+        return runFileOperation(() -> {
+            Backlog current = backlog;
+            CompletableFuture<Void> earlierWrites = current == null || current.tail.findFirstExtent() == null
+                    ? completedFuture(null)
+                    : current.writeSteps(position, file::syncFile);
+            long headerAddress = current == null ? Journal.NO_ADDRESS : current.getHeaderAddress();
+            return earlierWrites
+                    .thenCompose(
+                            _ -> DiskTasks.submitAction(executor, store.loop, () -> appendDurably(position, packets)))
+                    .thenCompose(_ -> storeName(true))
+                    .thenRun(() -> {
+                        if (current != null) {
+                            current.releaseRecords(position, headerAddress);
+                        }
+                    });
+        });
+    }
+
+    private void appendDurably(long position, List<ByteBuffer> packets) throws IOException {
+        createFile();
+        DiskFile openFile = appendFile;
+        if (openFile == null) {
+            openFile = file.openFile();
+            appendFile = store.openFilePermits.tryAcquire() ? openFile : null;
+        }
         try {
-            file.close();
+            openFile.appendDurably(position, packets.toArray(ByteBuffer[]::new));
+        } finally {
+            if (appendFile == null) {
+                closeFile(openFile);
+            }
+        }
+    }
+
+    private CompletableFuture<Void> appendToCopy(long position, long byteCount, List<ByteBuffer> packets) {
+        unsyncedCopyBytes += byteCount;
+        boolean needsSync = unsyncedCopyBytes >= MAX_UNSYNCED_COPY_BYTES;
+        unsyncedCopyBytes = needsSync ? 0 : unsyncedCopyBytes;
+        return DiskTasks.submitAction(store.attachedDisk.backgroundExecutor(), store.loop, () -> {
+            file.writeBytes(position, position + byteCount, packets);
+            if (needsSync) {
+                file.syncFile();
+            }
+        });
+    }
+
+    /** Returns false if the disk is full. The file then ends with its last packet. */
+    private boolean tryAppendFooter(PacketIndex sealedIndex) throws IOException {
+        try (DiskFile openFile = file.openFile()) {
+            openFile.truncate(sealedIndex.packetBytes());
+            try {
+                openFile.appendDurably(
+                        sealedIndex.packetBytes(), IndexFooter.encodeFooter(getChunkId(), getVersion(), sealedIndex));
+                return true;
+            } catch (DiskFullException _) {
+                openFile.truncate(sealedIndex.packetBytes());
+                openFile.sync();
+                return false;
+            }
+        }
+    }
+
+    /** Everything acknowledged is already synced, so a failure loses nothing. */
+    private void closeFile(DiskFile openFile) {
+        try {
+            openFile.close();
         } catch (IOException e) {
             LOG.warn("Cannot close the replica file of chunk {}: {}", getChunkId(), e.toString());
         }
-    }
-
-    private synchronized PacketReader openReader() throws IOException {
-        return store.openReader(path, this, serialNumber);
-    }
-
-    private synchronized void renameFile(ReplicaFileName newName) throws IOException {
-        String newPath = newName.getPath();
-        if (!newPath.equals(path)) {
-            store.disk.renameFile(path, newPath);
-            path = newPath;
-        }
-    }
-
-    private synchronized String getPath() {
-        return path;
     }
 }

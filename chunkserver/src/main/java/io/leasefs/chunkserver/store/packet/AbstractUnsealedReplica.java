@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -100,6 +101,11 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
 
     /** Makes {@code packets} durable after the first {@code position} bytes. Never completes inline. */
     protected abstract CompletableFuture<?> storePackets(long position, List<ByteBuffer> packets, boolean isUrgent);
+
+    /** Returns the executor for a read of stored bytes below {@code endPosition} if some are on another device. Any thread may call it. */
+    protected @Nullable Executor findReadExecutor(long endPosition) {
+        return null;
+    }
 
     /** Returns the size from which the queued packets are split over several calls of {@link #storePackets}. */
     protected long getWriteLimitBytes(boolean isUrgent) {
@@ -220,6 +226,12 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
     }
 
     @Override
+    public final @Nullable Executor findReadExecutor(long offset, int length) {
+        PacketIndex.StoredRange range = index.findRange(offset, length);
+        return range == null ? null : findReadExecutor(range.position() + range.lengthBytes());
+    }
+
+    @Override
     public final void appendPackets(ByteBuf packets, AppendListener listener) {
         queuePackets(packets, true, listener);
     }
@@ -255,7 +267,9 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
                 return CompletableFuture.completedFuture(null);
             }
             return DiskTasks.submitTask(
-                            attachedDisk.readExecutor(), loop, () -> scanStoredPackets(new PacketIndexBuilder()))
+                            requireNonNullElse(findReadExecutor(Long.MAX_VALUE), attachedDisk.readExecutor()),
+                            loop,
+                            () -> scanStoredPackets(new PacketIndexBuilder()))
                     .thenAccept(this::applyScan);
         });
     }
@@ -303,8 +317,25 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
     public final CompletableFuture<Void> loadInto(List<StoredReplica> inventory) {
         appendsStopped = CompletableFuture.completedFuture(null);
         isLoaded = true;
-        return DiskTasks.submitAction(attachedDisk.writeExecutor(), loop, this::loadPackets)
+        return DiskTasks.submitAction(
+                        requireNonNullElse(findReadExecutor(Long.MAX_VALUE), attachedDisk.writeExecutor()),
+                        loop,
+                        this::loadPackets)
                 .thenRun(() -> inventory.add(this));
+    }
+
+    protected final void markFailed() {
+        isFailed = true;
+    }
+
+    /** Returns whether {@code packets}, which starts at index 0, consists of intact packets that are stored at {@code position}. */
+    protected final boolean verifyStoredPackets(long position, ByteBuf packets) {
+        PacketFraming framing = getFraming(position);
+        int packetIndex = 0;
+        while (framing.isIntact(packets, packetIndex)) {
+            packetIndex += Packets.getPacketLength(packets, packetIndex);
+        }
+        return packetIndex == packets.writerIndex();
     }
 
     private PacketFraming getFraming(long bufferPosition) {

@@ -9,6 +9,7 @@ import io.leasefs.chunkserver.store.ReplicaStore;
 import io.leasefs.chunkserver.store.SealedReplica;
 import io.leasefs.chunkserver.store.StoreFixture;
 import io.leasefs.chunkserver.store.UnsealedReplica;
+import io.leasefs.chunkserver.store.journal.JournalOptions;
 import io.leasefs.protocol.disk.AttachedDisk;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.runtime.EventLoop;
@@ -24,7 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 public final class FileReplicaStoreTest extends AbstractReplicaStoreTest {
-    /** Keeps few files open, so that the suite also covers replicas beyond that limit. */
+    /** Bypasses the journal, and keeps few files open, so that the suite also covers replicas beyond that limit. */
     public static final class FileStoreType implements StoreFixture.StoreType {
         @Override
         public void formatStore(Disk disk) throws IOException {
@@ -33,7 +34,7 @@ public final class FileReplicaStoreTest extends AbstractReplicaStoreTest {
 
         @Override
         public ReplicaStore createStore(EventLoop loop, ByteBufAllocator allocator, AttachedDisk disk) {
-            return new FileReplicaStore(loop, allocator, disk, 2);
+            return new FileReplicaStore(loop, allocator, disk, 2, new JournalOptions(null, 0, 1), _ -> false);
         }
     }
 
@@ -68,7 +69,7 @@ public final class FileReplicaStoreTest extends AbstractReplicaStoreTest {
         fixture.scheduler.runFor(Duration.ofSeconds(30));
 
         assertThat(creation).isCompletedExceptionally();
-        assertThat(fixture.simulatedDisk.listFileSizes()).isEmpty();
+        assertThat(fixture.listReplicaPaths()).isEmpty();
     }
 
     @Test
@@ -114,13 +115,13 @@ public final class FileReplicaStoreTest extends AbstractReplicaStoreTest {
                         .build());
         StoreFixture.verifyRange(replica, 1000, 150_000);
 
-        fullFixture.simulatedDisk.listFileSizes().keySet().forEach(path -> fullFixture.simulatedDisk.flipBit(path, 0));
+        fullFixture.listReplicaPaths().forEach(path -> fullFixture.simulatedDisk.flipBit(path, 0));
         assertThatThrownBy(replica::readExtent).isInstanceOf(DamagedReplicaException.class);
         fullFixture.waitFor(replica.markCorrupt());
         SealedReplica corruptReplica = fullFixture.restartWithOneReplica(SealedReplica.class);
         StoreFixture.verifyRange(corruptReplica, 70_000, 150_000);
 
         fullFixture.waitFor(corruptReplica.deleteReplica());
-        assertThat(fullFixture.simulatedDisk.listFileSizes()).isEmpty();
+        assertThat(fullFixture.listReplicaPaths()).isEmpty();
     }
 }

@@ -121,7 +121,7 @@ final class ReplicaFileParserTest {
         fixture.host.crashProcess();
 
         assertThat(fixture.restartStore()).isEmpty();
-        assertThat(fixture.simulatedDisk.listFileSizes()).hasSameSizeAs(names);
+        assertThat(fixture.listReplicaPaths()).hasSameSizeAs(names);
     }
 
     private UnsealedReplica writeReplica(int seed) {
@@ -165,6 +165,6 @@ final class ReplicaFileParserTest {
     }
 
     private String getPath() {
-        return Iterables.getOnlyElement(fixture.simulatedDisk.listFileSizes().keySet());
+        return Iterables.getOnlyElement(fixture.listReplicaPaths());
     }
 }

@@ -1,0 +1,34 @@
+package io.leasefs.chunkserver.store;
+
+import java.util.List;
+
+/**
+ * The state of one disk's journals.
+ *
+ * @param sizeBytes the size of the journal that takes new replicas, or 0 if there is none
+ * @param usedBytes the part of that journal that cannot be reused yet
+ * @param backlogBytes the packets that are in no replica file yet
+ * @param delayNanos positive while writers should prefer other disks
+ * @param isDegraded whether the configured journal cannot be used, so that flushes wait for the data disk
+ * @param hasMissingJournal whether the load could not open a journal that may hold packets
+ * @param externalFileNames the files in {@code journal.directory} that the disk uses
+ */
+public record JournalStatus(
+        long sizeBytes,
+        long usedBytes,
+        long backlogBytes,
+        long delayNanos,
+        boolean isDegraded,
+        boolean hasMissingJournal,
+        List<String> externalFileNames) {
+    public static final JournalStatus NONE = new JournalStatus(0, 0, 0, 0, false, false, List.of());
+
+    /** Destaging keeps a journal about half full while it keeps up. */
+    public static boolean isNearlyFull(long usedBytes, long sizeBytes) {
+        return usedBytes > sizeBytes / 8 * 7;
+    }
+
+    public boolean isNearlyFull() {
+        return isNearlyFull(usedBytes, sizeBytes);
+    }
+}

@@ -1,0 +1,231 @@
+package io.leasefs.chunkserver.store.file;
+
+import io.leasefs.chunkserver.disk.DiskTasks;
+import io.leasefs.chunkserver.store.journal.Journal;
+import io.leasefs.protocol.runtime.EventLoop;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when the replicas of one disk are copied from the journal to their files. A seal does that by itself. Confined to the
+ * store's loop.
+ *
+ * <ol>
+ *   <li>A replica is synced when it retains a record in the older half of its journal, or the journal has failed.
+ *   <li>A replica with a whole step of unwritten bytes gets one write, which costs one seek and no sync.
+ *   <li>A replica is synced after {@link #MAX_AGE}, as far as a tenth of the disk's time suffices. That bounds what a start replays,
+ *       and what a lost journal costs.
+ * </ol>
+ */
+final class Destager {
+    private static final Logger LOG = LoggerFactory.getLogger(Destager.class);
+
+    /** A hard disk transfers for 89% of such a write, which holds a read for 60 ms. */
+    private static final int EXTERNAL_STEP_BYTES = 8 << 20;
+
+    /** A flush on the same disk may wait for such a write, which takes 20 ms. */
+    private static final int LOCAL_STEP_BYTES = 2 << 20;
+
+    /** The weight of a whole step. Shorter ones weigh less, so that a fast disk runs several at once. */
+    private static final int STEP_WEIGHT = 8;
+
+    /** Most running syncs wait for the same sync of the directory. */
+    private static final int MAX_RUNNING_SYNC_COUNT = 64;
+
+    private static final int MAX_RUNNING_STEP_COUNT = 2;
+    private static final Duration MAX_AGE = Duration.ofMinutes(2);
+    private static final int AGE_PAUSE_FACTOR = 9;
+    private static final Duration MAX_AGE_PAUSE = Duration.ofSeconds(5);
+    private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(250);
+    private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(8);
+
+    private record Retry(long nanoTime, long delayNanos) {}
+
+    /** Bounds the memory of steps, and lets the next one read the journal while one writes. */
+    final AsyncSemaphore bufferPermits = new AsyncSemaphore(2 * STEP_WEIGHT);
+
+    final AsyncSemaphore writePermits = new AsyncSemaphore(STEP_WEIGHT);
+
+    private final EventLoop loop;
+    private final Runnable releaseListener;
+    private final Set<Backlog> backlogs = new LinkedHashSet<>();
+    private final Map<Backlog, Retry> retries = new HashMap<>();
+    private final SequencedSet<Backlog> dueSyncs = new LinkedHashSet<>();
+    private final SequencedSet<Backlog> dueSteps = new LinkedHashSet<>();
+    private final Queue<Backlog> oldBacklogs = new ArrayDeque<>();
+    private int runningSyncCount;
+    private int runningStepCount;
+    private boolean isAgeSyncRunning;
+    private boolean isStartScheduled;
+
+    /** @param releaseListener runs when a journal may have space to reuse */
+    Destager(EventLoop loop, Runnable releaseListener) {
+        this.loop = loop;
+        this.releaseListener = releaseListener;
+    }
+
+    static long getStepBytes(Journal journal) {
+        return Math.min(journal.isExternal() ? EXTERNAL_STEP_BYTES : LOCAL_STEP_BYTES, journal.getSizeBytes() / 8);
+    }
+
+    static int computeWeight(Journal journal, long byteCount) {
+        return Math.clamp(Math.ceilDiv(STEP_WEIGHT * byteCount, getStepBytes(journal)), 1, STEP_WEIGHT);
+    }
+
+    void addBacklog(Backlog backlog) {
+        backlogs.add(backlog);
+    }
+
+    void removeBacklog(Backlog backlog) {
+        backlogs.remove(backlog);
+        retries.remove(backlog);
+        dueSyncs.remove(backlog);
+        dueSteps.remove(backlog);
+        if (backlog.journal.isBlocked()) {
+            loop.execute(releaseListener);
+        }
+    }
+
+    long sumUnwrittenBytes() {
+        return backlogs.stream().mapToLong(Backlog::getUnwrittenBytes).sum();
+    }
+
+    void handleAppend(Backlog backlog) {
+        if (hasWholeStep(backlog) && dueSteps.add(backlog)) {
+            scheduleStart();
+        }
+    }
+
+    /** Visits every replica with a backlog, so the caller runs it only a few times per second. */
+    void findDueBacklogs() {
+        dueSyncs.clear();
+        backlogs.stream()
+                .filter(Destager::needsSync)
+                .sorted(Comparator.comparingLong(Backlog::getRetainedAddress))
+                .forEachOrdered(dueSyncs::add);
+        backlogs.stream().filter(Destager::hasWholeStep).forEachOrdered(dueSteps::add);
+        if (oldBacklogs.isEmpty()) {
+            backlogs.stream()
+                    .filter(this::isOld)
+                    .sorted(Comparator.comparingLong(Backlog::getRetainedAddress))
+                    .forEachOrdered(oldBacklogs::add);
+        }
+        scheduleStart();
+    }
+
+    private static boolean hasWholeStep(Backlog backlog) {
+        return backlog.getUnwrittenBytes() >= getStepBytes(backlog.journal);
+    }
+
+    private static boolean needsSync(Backlog backlog) {
+        Journal journal = backlog.journal;
+        return journal.isFailed()
+                ? backlog.replica.needsDestaging()
+                : journal.getEndAddress() - backlog.getRetainedAddress() > journal.getSizeBytes() / 2;
+    }
+
+    private boolean isOld(Backlog backlog) {
+        return loop.getNanoTime() - backlog.retainedNanoTime >= MAX_AGE.toNanos() && backlog.replica.needsDestaging();
+    }
+
+    /** A backlog that is skipped is found again by the next {@link #findDueBacklogs}. */
+    private boolean isReady(Backlog backlog) {
+        Retry retry = retries.get(backlog);
+        return backlogs.contains(backlog)
+                && backlog.replica.isIdle()
+                && (retry == null || loop.getNanoTime() - retry.nanoTime() >= 0);
+    }
+
+    private void scheduleStart() {
+        if (!isStartScheduled && !(dueSyncs.isEmpty() && dueSteps.isEmpty() && oldBacklogs.isEmpty())) {
+            isStartScheduled = true;
+            loop.execute(this::startJobs);
+        }
+    }
+
+    private void startJobs() {
+        isStartScheduled = false;
+        while (runningSyncCount < MAX_RUNNING_SYNC_COUNT && !dueSyncs.isEmpty()) {
+            Backlog backlog = dueSyncs.removeFirst();
+            if (isReady(backlog) && needsSync(backlog)) {
+                runningSyncCount++;
+                watchJob(backlog, backlog.replica.releaseOldestRecords(), () -> runningSyncCount--);
+            }
+        }
+        while (runningStepCount < MAX_RUNNING_STEP_COUNT && !dueSteps.isEmpty()) {
+            Backlog backlog = dueSteps.removeFirst();
+            if (isReady(backlog) && hasWholeStep(backlog)) {
+                runningStepCount++;
+                watchJob(backlog, backlog.replica.writeStep(), () -> runningStepCount--);
+            }
+        }
+        while (!isAgeSyncRunning && !oldBacklogs.isEmpty()) {
+            Backlog backlog = oldBacklogs.remove();
+            if (isReady(backlog) && isOld(backlog)) {
+                startAgeSync(backlog);
+            }
+        }
+    }
+
+    private void startAgeSync(Backlog backlog) {
+        isAgeSyncRunning = true;
+        long startNanos = loop.getNanoTime();
+        Runnable pause = () -> loop.schedule(
+                Math.min(AGE_PAUSE_FACTOR * (loop.getNanoTime() - startNanos), MAX_AGE_PAUSE.toNanos()), () -> {
+                    isAgeSyncRunning = false;
+                    scheduleStart();
+                });
+        var fileSync = new CompletableFuture<Void>();
+        fileSync.thenRun(pause);
+        watchJob(backlog, backlog.replica.syncBacklog(() -> fileSync.complete(null)), () -> fileSync.complete(null));
+    }
+
+    private void watchJob(Backlog backlog, CompletableFuture<Void> job, Runnable endHandler) {
+        DiskTasks.handleResult(
+                loop,
+                job,
+                _ -> {
+                    retries.remove(backlog);
+                    endHandler.run();
+                    if (backlogs.contains(backlog)) {
+                        handleAppend(backlog);
+                        if (needsSync(backlog)) {
+                            dueSyncs.add(backlog);
+                        }
+                    }
+                    scheduleStart();
+                    if (runningSyncCount == 0 || backlog.journal.isBlocked()) {
+                        releaseListener.run();
+                    }
+                },
+                error -> {
+                    endHandler.run();
+                    postponeBacklog(backlog, error);
+                    scheduleStart();
+                });
+    }
+
+    private void postponeBacklog(Backlog backlog, IOException error) {
+        Retry previous = retries.get(backlog);
+        if (previous == null) {
+            LOG.warn("Cannot destage chunk {}: {}", backlog.replica.getChunkId(), error.toString());
+        }
+        long delayNanos = previous == null
+                ? MIN_RETRY_DELAY.toNanos()
+                : Math.min(2 * previous.delayNanos(), MAX_RETRY_DELAY.toNanos());
+        if (backlogs.contains(backlog)) {
+            retries.put(backlog, new Retry(loop.getNanoTime() + delayNanos, delayNanos));
+        }
+    }
+}

@@ -1,0 +1,228 @@
+package io.leasefs.chunkserver.store.journal;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leasefs.chunkserver.disk.DiskTasks;
+import io.leasefs.chunkserver.store.ReplicaHeader;
+import io.leasefs.chunkserver.store.journal.JournalWriter.Priority;
+import io.leasefs.chunkserver.wire.JournalAppend;
+import io.leasefs.chunkserver.wire.JournalDescriptor;
+import io.leasefs.chunkserver.wire.JournalRecord;
+import io.leasefs.protocol.disk.AttachedDisk;
+import io.leasefs.protocol.runtime.EventLoop;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A ring that holds the creations, packets and fences of one disk's replicas until their files are synced. A replica uses one
+ * journal for its whole life. Confined to the store's loop, unless a method says otherwise.
+ *
+ * <p>Invariant: the trim address is at most every client's {@link Client#getRetainedAddress}. Otherwise a replay would miss
+ * acknowledged bytes that no file has.
+ */
+public final class Journal {
+    public static final long NO_ADDRESS = Long.MAX_VALUE;
+    public static final long MIN_SIZE_BYTES = 128 << 10;
+
+    static final int MAX_BATCH_BYTES = 8 << 20;
+
+    /** A replica that uses the journal. It retains a record in the task in which that record's future completes. */
+    public interface Client {
+        /** Returns the first batch that the replica needs, or {@link #NO_ADDRESS}. */
+        long getRetainedAddress();
+
+        void onJournalFailure(IOException cause);
+    }
+
+    private final EventLoop loop;
+    private final AttachedDisk device;
+    private final JournalDescriptor descriptor;
+    private final RingFile ring;
+    private final JournalWriter writer;
+    private final boolean hasLostRecords;
+    private final Set<Client> clients = new LinkedHashSet<>();
+    private @Nullable IOException failure;
+    private boolean isCheckingPath;
+
+    Journal(
+            EventLoop loop,
+            AttachedDisk device,
+            JournalDescriptor descriptor,
+            RingFile ring,
+            long endAddress,
+            boolean hasLostRecords,
+            JournalSet owner) {
+        this.loop = loop;
+        this.device = device;
+        this.descriptor = descriptor;
+        this.ring = ring;
+        this.hasLostRecords = hasLostRecords;
+        this.writer = new JournalWriter(
+                loop, device.writeExecutor(), ring, descriptor, endAddress, new JournalWriter.Listener() {
+                    @Override
+                    public void onUsedBytesChange() {
+                        owner.handleUsedBytesChange(Journal.this);
+                    }
+
+                    @Override
+                    public void onPersistentFailure(IOException cause) {
+                        owner.handleWriteFailure(Journal.this, cause);
+                    }
+                });
+        if (hasLostRecords) {
+            failure = new IOException("journal " + getName() + " has lost records");
+            writer.stopWriting(failure);
+        }
+    }
+
+    public long getId() {
+        return descriptor.getId();
+    }
+
+    /** Returns whether the journal is on another device than its replicas. Any thread may call it. */
+    public boolean isExternal() {
+        return descriptor.getIsExternal();
+    }
+
+    public long getSizeBytes() {
+        return descriptor.getSizeBytes();
+    }
+
+    /** Returns the most bytes of one {@link #appendPackets}. */
+    public long getMaxAppendBytes() {
+        return Math.min(MAX_BATCH_BYTES / 2, getSizeBytes() / 4);
+    }
+
+    /** Returns the end of the synced batches. */
+    public long getEndAddress() {
+        return writer.getEndAddress();
+    }
+
+    /** Returns whether the replay missed records, so that each replica of this journal may lack acknowledged packets. */
+    public boolean hasLostRecords() {
+        return hasLostRecords;
+    }
+
+    /** Returns whether the journal takes no more records. It may still be readable. */
+    public boolean isFailed() {
+        return failure != null;
+    }
+
+    /** Returns whether records wait for space. */
+    public boolean isBlocked() {
+        return writer.isBlocked();
+    }
+
+    /** Returns the executor for tasks that call {@link #readBytes}. Any thread may call it. */
+    public Executor getReadExecutor() {
+        return device.readExecutor();
+    }
+
+    /** Fills {@code target}. The bytes are those of an extent only if it is still retained afterwards. Any thread may call it. Blocks. */
+    public void readBytes(ByteBuffer target, long address) throws IOException {
+        ring.readBytes(target, address);
+    }
+
+    public void addClient(Client client) {
+        clients.add(client);
+    }
+
+    public void removeClient(Client client) {
+        clients.remove(client);
+    }
+
+    /**
+     * Returns the address of the record's batch.
+     *
+     * @param mayUseReserve false for a creation, which waits for space as packets do
+     */
+    public CompletableFuture<Long> appendHeader(long serialNumber, ReplicaHeader header, boolean mayUseReserve) {
+        JournalRecord record = JournalRecord.newBuilder()
+                .setSerialNumber(serialNumber)
+                .setHeader(JournalFormat.encodeHeader(header))
+                .build();
+        return writer.submitRecord(record, List.of(), mayUseReserve ? Priority.CONTROL : Priority.URGENT)
+                .thenApply(JournalExtent::batchAddress);
+    }
+
+    public CompletableFuture<JournalExtent> appendPackets(
+            long serialNumber, long position, int lengthBytes, List<ByteBuffer> packets, boolean isUrgent) {
+        JournalRecord record = JournalRecord.newBuilder()
+                .setSerialNumber(serialNumber)
+                .setAppend(JournalAppend.newBuilder().setPosition(position).setLength(lengthBytes))
+                .build();
+        return writer.submitRecord(record, packets, isUrgent ? Priority.URGENT : Priority.DEFERRED);
+    }
+
+    /** Makes the queued packets of a replica urgent. */
+    public void promotePackets(long serialNumber) {
+        writer.promoteRecords(serialNumber);
+    }
+
+    /** Keeps a replay from creating the replica again. Never fails: without the record it returns as after an interrupted deletion. */
+    public CompletableFuture<Void> appendRelease(long serialNumber) {
+        JournalRecord record = JournalRecord.newBuilder()
+                .setSerialNumber(serialNumber)
+                .setIsReleased(true)
+                .build();
+        return writer.submitRecord(record, List.of(), Priority.CONTROL).handle((_, _) -> null);
+    }
+
+    String getName() {
+        return device.disk().getName() + "/" + RingFile.formatPath(descriptor);
+    }
+
+    JournalWriter getWriter() {
+        return writer;
+    }
+
+    long getUsedBytes() {
+        return writer.getEndAddress() - writer.getTrimAddress();
+    }
+
+    boolean isUnused() {
+        return clients.isEmpty() && writer.isIdle() && !isCheckingPath;
+    }
+
+    /** Returns what the data disk should store now. A journal with lost records stays as it is, so that each replay detects the loss. */
+    JournalDescriptor describeJournal() {
+        if (hasLostRecords) {
+            return descriptor;
+        }
+        long trimAddress = writer.getEndAddress();
+        for (Client client : clients) {
+            trimAddress = Math.min(trimAddress, client.getRetainedAddress());
+        }
+        return descriptor.toBuilder()
+                .setTrimAddress(trimAddress)
+                .setSyncedAddress(writer.getEndAddress())
+                .build();
+    }
+
+    void failJournal(IOException cause) {
+        if (failure == null) {
+            failure = new IOException("journal " + getName() + " has failed: " + cause.getMessage(), cause);
+            writer.stopWriting(failure);
+            List.copyOf(clients).forEach(client -> client.onJournalFailure(requireNonNull(failure)));
+        }
+    }
+
+    /** Runs {@link RingFile#checkPath} unless an earlier check still runs. */
+    CompletableFuture<Void> checkPath(Executor executor) {
+        if (isCheckingPath) {
+            return CompletableFuture.completedFuture(null);
+        }
+        isCheckingPath = true;
+        return DiskTasks.submitAction(executor, loop, ring::checkPath).whenComplete((_, _) -> isCheckingPath = false);
+    }
+
+    CompletableFuture<Void> closeFile(boolean deletesFile) {
+        return DiskTasks.submitAction(device.backgroundExecutor(), loop, deletesFile ? ring::deleteFile : ring::close);
+    }
+}

@@ -1,0 +1,33 @@
+package io.leasefs.chunkserver.store.journal;
+
+import io.leasefs.protocol.disk.Disk;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where the journal of one disk should be, and how large.
+ *
+ * @param device null without {@code journal.directory}
+ * @param totalBytes {@code journal.size}, which the server's disks share equally, or 0 for the default
+ */
+public record JournalOptions(@Nullable JournalDevice device, long totalBytes, int diskCount) {
+    /** Lets a disk with 28 feeds sync each file about every 25 s. */
+    private static final long DEFAULT_EXTERNAL_BYTES = 4L << 30;
+
+    /** A start reads up to half of it, which takes a hard disk 3.5 s. */
+    private static final long DEFAULT_LOCAL_BYTES = 1L << 30;
+
+    private static final int LOCAL_CAPACITY_DIVISOR = 50;
+
+    /** Returns the size of a journal on a device of {@code capacityBytes}. A default is a power of two, because a capacity can vary. */
+    long computeSizeBytes(boolean isExternal, long capacityBytes) {
+        long sizeBytes;
+        if (totalBytes > 0 && isExternal == (device != null)) {
+            sizeBytes = totalBytes / diskCount / Disk.BLOCK_BYTES * Disk.BLOCK_BYTES;
+        } else if (isExternal) {
+            sizeBytes = Math.min(DEFAULT_EXTERNAL_BYTES, Long.highestOneBit(capacityBytes / 2 / diskCount));
+        } else {
+            sizeBytes = Math.min(DEFAULT_LOCAL_BYTES, Long.highestOneBit(capacityBytes / LOCAL_CAPACITY_DIVISOR));
+        }
+        return Math.max(Journal.MIN_SIZE_BYTES, sizeBytes);
+    }
+}

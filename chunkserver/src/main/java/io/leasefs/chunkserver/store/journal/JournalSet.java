@@ -1,0 +1,499 @@
+package io.leasefs.chunkserver.store.journal;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.leasefs.chunkserver.disk.DiskTasks;
+import io.leasefs.chunkserver.store.JournalStatus;
+import io.leasefs.chunkserver.store.ReplicaStore;
+import io.leasefs.chunkserver.wire.JournalDescriptor;
+import io.leasefs.chunkserver.wire.JournalState;
+import io.leasefs.protocol.disk.AttachedDisk;
+import io.leasefs.protocol.disk.Disk;
+import io.leasefs.protocol.disk.DiskFullException;
+import io.leasefs.protocol.disk.ResourceLimitException;
+import io.leasefs.protocol.runtime.EventLoop;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The journals of one disk. The active one takes new replicas. The others have failed, or have another size or device than the
+ * configured ones, and are deleted once their replicas are destaged. Confined to the store's loop.
+ */
+public final class JournalSet {
+    private static final Logger LOG = LoggerFactory.getLogger(JournalSet.class);
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+
+    /** A rollback of an external journal by less than this time is not detected. */
+    private static final Duration EXTERNAL_STATE_INTERVAL = Duration.ofSeconds(2);
+
+    private static final Duration LOCAL_STATE_INTERVAL = Duration.ofSeconds(5);
+    private static final Duration MIN_RETRY_DELAY = Duration.ofSeconds(5);
+    private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(5);
+
+    /** As long as a write takes on a disk that counts as slow. */
+    private static final long SLOW_BATCH_NANOS = Duration.ofMillis(150).toNanos();
+
+    private static final long FULL_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** The volume checks the data disk itself, so the path of a journal on it is checked only every 10 s. */
+    private static final int LOCAL_PATH_CHECK_DIVISOR = 20;
+
+    private static final Duration MAX_UNREADABLE_DURATION = Duration.ofDays(7);
+    private static final int MAX_UNREADABLE_JOURNAL_COUNT = 4;
+
+    /** A journal is checked for replicas to destage each time it has grown by this share, and trimmed by twice as much. */
+    private static final int STEP_DIVISOR = 32;
+
+    /** The records of one journal. */
+    public record LoadedJournal(Journal journal, Map<Long, ReplayedReplica> replicas) {}
+
+    private final EventLoop loop;
+    private final EventLoop maintenanceLoop;
+    private final AttachedDisk dataDisk;
+    private final JournalOptions options;
+    private final Runnable growthListener;
+    private final Consumer<IOException> reloadListener;
+    private final List<Journal> journals = new ArrayList<>();
+
+    /** The journals that were missing or had read errors at the load. They stay in the state, because they may return. */
+    private final Map<Long, JournalDescriptor> unreadableJournals = new LinkedHashMap<>();
+
+    private @Nullable JournalStateWriter stateWriter;
+    private @Nullable Journal activeJournal;
+    private @Nullable JournalDescriptor createdJournal;
+    private boolean hasLostRecords;
+    private boolean hasMissingJournal;
+    private boolean hasUnreadableBlocks;
+    private boolean isStarted;
+    private boolean isActivating;
+    private long checkCount;
+    private long notifiedAddress;
+    private long lastBatchNanoTime;
+    private long retryNanoTime;
+    private long retryDelayNanos = MIN_RETRY_DELAY.toNanos();
+
+    /** Not null while I/O errors or an unmounted device hide records. */
+    private @Nullable Long readErrorNanoTime;
+
+    /**
+     * @param maintenanceLoop has timers that end when the disk leaves service
+     * @param growthListener runs periodically, and whenever a journal may need space
+     * @param reloadListener runs when a journal that the load could not read has become readable
+     */
+    public JournalSet(
+            EventLoop loop,
+            EventLoop maintenanceLoop,
+            AttachedDisk dataDisk,
+            JournalOptions options,
+            Runnable growthListener,
+            Consumer<IOException> reloadListener) {
+        this.loop = loop;
+        this.maintenanceLoop = maintenanceLoop;
+        this.dataDisk = dataDisk;
+        this.options = options;
+        this.growthListener = growthListener;
+        this.reloadListener = reloadListener;
+    }
+
+    /** Returns whether {@code name} is that of a journal's file. */
+    public static boolean isJournalFile(String name) {
+        return name.endsWith(RingFile.EXTENSION);
+    }
+
+    /** Replays the journals. {@link #startJournals} follows once their replicas are clients. */
+    public CompletableFuture<List<LoadedJournal>> loadJournals() {
+        runChecks();
+        List<LoadedJournal> loadedJournals = new ArrayList<>();
+        return DiskTasks.submitTask(dataDisk.writeExecutor(), loop, this::readState)
+                .thenCompose(state -> {
+                    hasLostRecords = state.getHasLostRecords();
+                    stateWriter =
+                            new JournalStateWriter(loop, dataDisk, state, this::describeState, this::trimJournals);
+                    CompletableFuture<Void> result = completedFuture(null);
+                    for (JournalDescriptor descriptor : state.getJournalsList()) {
+                        result = result.thenCompose(_ -> loadJournal(descriptor, loadedJournals));
+                    }
+                    return result;
+                })
+                .thenApply(_ -> loadedJournals);
+    }
+
+    /** Selects or creates the active journal. Never fails: without one, new replicas are written to their files directly. */
+    public CompletableFuture<Void> startJournals() {
+        isStarted = true;
+        if (!unreadableJournals.isEmpty()) {
+            scheduleProbe(loop.getNanoTime(), Duration.ofSeconds(1).toNanos());
+        }
+        return activateJournal(options.device() != null);
+    }
+
+    public @Nullable Journal findActiveJournal() {
+        return activeJournal;
+    }
+
+    /** Returns whether the disk may have had replicas of which it has no trace. */
+    public boolean hasLostRecords() {
+        return hasLostRecords;
+    }
+
+    /** Records that a replica's name refers to a journal that the state does not list. */
+    public void recordLostJournal() {
+        hasLostRecords = true;
+    }
+
+    /** Returns whether errors that may still end hide records. */
+    public boolean isProvisional() {
+        return readErrorNanoTime != null;
+    }
+
+    public JournalStatus describeStatus(long backlogBytes) {
+        Journal journal = activeJournal;
+        long delayNanos = 0;
+        if (journal != null && JournalStatus.isNearlyFull(journal.getUsedBytes(), journal.getSizeBytes())) {
+            delayNanos = FULL_DELAY_NANOS;
+        } else if (journal != null
+                && journal.isExternal()
+                && journal.getWriter().getLastBatchNanos() > SLOW_BATCH_NANOS
+                && loop.getNanoTime() - lastBatchNanoTime < MIN_RETRY_DELAY.toNanos()) {
+            delayNanos = journal.getWriter().getLastBatchNanos();
+        }
+        return new JournalStatus(
+                journal == null ? 0 : journal.getSizeBytes(),
+                journal == null ? 0 : journal.getUsedBytes(),
+                backlogBytes,
+                delayNanos,
+                isDegraded() || isProvisional(),
+                hasMissingJournal,
+                Stream.concat(describeState().getJournalsList().stream(), Stream.ofNullable(createdJournal))
+                        .filter(JournalDescriptor::getIsExternal)
+                        .map(RingFile::formatPath)
+                        .toList());
+    }
+
+    /** Frees the space that clients have ceased to retain, if that is worth a write to the data disk. */
+    public void trimIfUseful() {
+        if (isStarted && getStateWriter().isIdle() && journals.stream().anyMatch(JournalSet::isTrimUseful)) {
+            DiskTasks.handleResult(
+                    loop,
+                    getStateWriter().updateBothSlots(journals.stream().anyMatch(Journal::isBlocked)),
+                    _ -> trimIfUseful(),
+                    this::logStateError);
+        }
+    }
+
+    void handleUsedBytesChange(Journal journal) {
+        lastBatchNanoTime = loop.getNanoTime();
+        if (journal.isBlocked()
+                || (journal.equals(activeJournal)
+                        && Math.abs(journal.getEndAddress() - notifiedAddress)
+                                >= journal.getSizeBytes() / STEP_DIVISOR)) {
+            notifiedAddress = journal.getEndAddress();
+            growthListener.run();
+            trimIfUseful();
+        }
+    }
+
+    /** The errors of a journal on the data disk are that disk's, whose volume decides whether it has failed. */
+    void handleWriteFailure(Journal journal, IOException cause) {
+        if (journal.isExternal()) {
+            retireJournal(journal, cause);
+        }
+    }
+
+    private static boolean isTrimUseful(Journal journal) {
+        if (journal.isFailed() || (!journal.isBlocked() && journal.getUsedBytes() < journal.getSizeBytes() / 2)) {
+            return false;
+        }
+        long freedBytes =
+                journal.describeJournal().getTrimAddress() - journal.getWriter().getTrimAddress();
+        return freedBytes >= (journal.isBlocked() ? 1 : 2 * journal.getSizeBytes() / STEP_DIVISOR);
+    }
+
+    private JournalStateWriter getStateWriter() {
+        return requireNonNull(stateWriter, "the journals are not loaded");
+    }
+
+    private boolean isDegraded() {
+        return activeJournal == null || activeJournal.isExternal() != (options.device() != null);
+    }
+
+    /** Also deletes the files of journals whose creation or deletion was interrupted. Blocks. */
+    private JournalState readState() throws IOException {
+        Disk disk = dataDisk.disk();
+        JournalState state = JournalStateFile.readState(disk);
+        List<String> paths =
+                state.getJournalsList().stream().map(RingFile::formatPath).toList();
+        try {
+            for (String name : disk.listDirectory(RingFile.DIRECTORY)) {
+                if (isJournalFile(name) && !paths.contains(RingFile.DIRECTORY + "/" + name)) {
+                    disk.deleteFile(RingFile.DIRECTORY + "/" + name);
+                }
+            }
+        } catch (NoSuchFileException _) {
+            // The disk has never had a journal of its own.
+        }
+        return state;
+    }
+
+    private @Nullable AttachedDisk findDevice(boolean isExternal) {
+        JournalDevice device = options.device();
+        return !isExternal ? dataDisk : device == null ? null : device.getAttachedDisk();
+    }
+
+    private CompletableFuture<Void> loadJournal(JournalDescriptor descriptor, List<LoadedJournal> loadedJournals) {
+        AttachedDisk device = findDevice(descriptor.getIsExternal());
+        if (device == null) {
+            recordMissingJournal(descriptor, "journal.directory is not set");
+            return completedFuture(null);
+        }
+        return DiskTasks.submitTask(device.writeExecutor(), loop, () -> replayJournal(device.disk(), descriptor))
+                .thenAccept(replay -> {
+                    var journal = new Journal(
+                            loop, device, descriptor, replay.ring, replay.endAddress, replay.hasLostRecords, this);
+                    journals.add(journal);
+                    loadedJournals.add(new LoadedJournal(journal, replay.replicas));
+                    if (replay.hasLostRecords) {
+                        LOG.error(
+                                "Journal {} is damaged or rolled back. Its replicas count as damaged",
+                                journal.getName());
+                        hasLostRecords = true;
+                    }
+                    if (replay.hasReadError) {
+                        hasUnreadableBlocks = true;
+                        addUnreadableJournal(descriptor);
+                        readErrorNanoTime = loop.getNanoTime();
+                    }
+                })
+                .exceptionallyCompose(error -> {
+                    IOException cause = DiskTasks.unwrapIoException(error);
+                    if (cause instanceof ResourceLimitException) {
+                        return failedFuture(cause);
+                    }
+                    recordMissingJournal(descriptor, cause.toString());
+                    if (!(cause instanceof NoSuchFileException)) {
+                        readErrorNanoTime = loop.getNanoTime();
+                    }
+                    return completedFuture(null);
+                });
+    }
+
+    /** Throws {@link NoSuchFileException} only if the device is there. An absent directory is that of an unmounted one. Blocks. */
+    private static JournalReplay replayJournal(Disk disk, JournalDescriptor descriptor) throws IOException {
+        try {
+            disk.listDirectory("");
+        } catch (NoSuchFileException e) {
+            throw new IOException("directory " + disk.getName() + " does not exist", e);
+        }
+        return JournalReplay.replayJournal(disk, descriptor);
+    }
+
+    private void recordMissingJournal(JournalDescriptor descriptor, String reason) {
+        LOG.warn(
+                "Cannot open journal {} of disk {}: {}. Its replicas count as damaged until it returns",
+                RingFile.formatPath(descriptor),
+                dataDisk.disk().getName(),
+                reason);
+        hasLostRecords = true;
+        hasMissingJournal |= descriptor.getIsExternal();
+        addUnreadableJournal(descriptor);
+    }
+
+    private void addUnreadableJournal(JournalDescriptor descriptor) {
+        unreadableJournals.put(descriptor.getId(), descriptor);
+        if (unreadableJournals.size() > MAX_UNREADABLE_JOURNAL_COUNT) {
+            unreadableJournals.remove(unreadableJournals.keySet().iterator().next());
+        }
+    }
+
+    private void scheduleProbe(long startNanoTime, long delayNanos) {
+        maintenanceLoop.schedule(delayNanos, () -> {
+            if (readErrorNanoTime != null
+                    && loop.getNanoTime() - readErrorNanoTime >= ReplicaStore.MAX_ERROR_DURATION.toNanos()) {
+                readErrorNanoTime = null;
+            }
+            if (loop.getNanoTime() - startNanoTime >= MAX_UNREADABLE_DURATION.toNanos()) {
+                unreadableJournals.clear();
+                return;
+            }
+            // A probe of a missing file is cheap, but one of a file with bad sectors repeats a replay.
+            Duration maxDelay = hasUnreadableBlocks ? MAX_RETRY_DELAY : MIN_RETRY_DELAY;
+            DiskTasks.handleCompletion(
+                    loop,
+                    CompletableFuture.allOf(unreadableJournals.values().stream()
+                            .map(this::probeJournal)
+                            .toArray(CompletableFuture[]::new)),
+                    () -> scheduleProbe(startNanoTime, Math.min(2 * delayNanos, maxDelay.toNanos())));
+        });
+    }
+
+    /** Only a new load can add the records of a journal that has returned to the replicas. Never fails. */
+    private CompletableFuture<Void> probeJournal(JournalDescriptor descriptor) {
+        AttachedDisk device = findDevice(descriptor.getIsExternal());
+        if (device == null) {
+            return completedFuture(null);
+        }
+        return DiskTasks.submitTask(device.readExecutor(), loop, () -> {
+                    JournalReplay replay = JournalReplay.replayJournal(device.disk(), descriptor);
+                    replay.ring.close();
+                    return !replay.hasReadError;
+                })
+                .exceptionally(_ -> false)
+                .thenAccept(isReadable -> {
+                    if (isReadable) {
+                        reloadListener.accept(
+                                new IOException("journal " + RingFile.formatPath(descriptor) + " is readable again"));
+                    }
+                });
+    }
+
+    /** Falls back to the data disk if the external device fails. Never fails. */
+    private CompletableFuture<Void> activateJournal(boolean isExternal) {
+        isActivating = true;
+        AttachedDisk device = requireNonNull(findDevice(isExternal));
+        return DiskTasks.submitTask(device.writeExecutor(), loop, device.disk()::getCapacityBytes)
+                .thenCompose(capacityBytes -> {
+                    long sizeBytes = options.computeSizeBytes(isExternal, capacityBytes);
+                    return journals.stream()
+                            .filter(journal -> !journal.isFailed()
+                                    && journal.isExternal() == isExternal
+                                    && journal.getSizeBytes() == sizeBytes)
+                            .findFirst()
+                            .map(CompletableFuture::completedFuture)
+                            .orElseGet(() -> createJournal(device, isExternal, sizeBytes));
+                })
+                .thenCompose(journal -> getStateWriter().updateBothSlots(true).thenRun(() -> {
+                    activeJournal = journal;
+                    isActivating = false;
+                }))
+                .exceptionallyCompose(error -> {
+                    LOG.error(
+                            "Cannot start a journal for disk {} in {}: {}",
+                            dataDisk.disk().getName(),
+                            device.disk().getName(),
+                            DiskTasks.unwrapIoException(error).toString());
+                    postponeRetry();
+                    isActivating = false;
+                    return isExternal && activeJournal == null ? activateJournal(false) : completedFuture(null);
+                });
+    }
+
+    private CompletableFuture<Journal> createJournal(AttachedDisk device, boolean isExternal, long sizeBytes) {
+        JournalDescriptor descriptor = JournalDescriptor.newBuilder()
+                .setId(loop.getRandom().nextLong(1, Long.MAX_VALUE))
+                .setSalt(loop.getSecretRandom().nextLong())
+                .setIsExternal(isExternal)
+                .setSizeBytes(sizeBytes)
+                .build();
+        createdJournal = descriptor;
+        return DiskTasks.submitTask(device.writeExecutor(), loop, () -> RingFile.createFile(device.disk(), descriptor))
+                .thenApply(ring -> {
+                    journals.add(new Journal(loop, device, descriptor, ring, 0, false, this));
+                    return journals.getLast();
+                });
+    }
+
+    private void postponeRetry() {
+        retryNanoTime = loop.getNanoTime() + retryDelayNanos;
+        retryDelayNanos = Math.min(2 * retryDelayNanos, MAX_RETRY_DELAY.toNanos());
+    }
+
+    /** A journal on a full device keeps its replicas, whose packets may still fit. */
+    private void retireJournal(Journal journal, IOException cause) {
+        if (!journal.isFailed() && !(cause instanceof DiskFullException)) {
+            LOG.error("Journal {} has failed: {}", journal.getName(), cause.toString());
+            journal.failJournal(cause);
+            growthListener.run();
+        }
+        if (journal.equals(activeJournal)) {
+            activeJournal = null;
+            postponeRetry();
+            if (!isActivating) {
+                DiskTasks.handleCompletion(loop, activateJournal(false), () -> {});
+            }
+        }
+    }
+
+    private void runChecks() {
+        maintenanceLoop.schedule(CHECK_INTERVAL.toNanos(), this::runChecks);
+        if (options.device() != null) {
+            options.device().checkProgress(CHECK_INTERVAL);
+        }
+        if (!isStarted) {
+            return;
+        }
+        checkCount++;
+        List.copyOf(journals).forEach(this::checkJournal);
+        growthListener.run();
+        trimIfUseful();
+        Duration stateInterval = options.device() != null ? EXTERNAL_STATE_INTERVAL : LOCAL_STATE_INTERVAL;
+        if (getStateWriter().getIdleNanos() >= stateInterval.toNanos()) {
+            DiskTasks.handleResult(loop, getStateWriter().updateOneSlot(), _ -> {}, this::logStateError);
+        }
+        if (isDegraded() && !isActivating && loop.getNanoTime() - retryNanoTime >= 0) {
+            DiskTasks.handleCompletion(loop, activateJournal(options.device() != null), () -> {});
+        }
+    }
+
+    private void checkJournal(Journal journal) {
+        journal.getWriter().checkBlockedRecords();
+        if (!journal.equals(activeJournal) && !isActivating && journal.isUnused()) {
+            journals.remove(journal);
+            DiskTasks.handleResult(
+                    loop,
+                    getStateWriter()
+                            .updateBothSlots(false)
+                            .handle((_, error) -> error == null && !unreadableJournals.containsKey(journal.getId()))
+                            .thenCompose(journal::closeFile),
+                    _ -> {},
+                    error -> LOG.warn("Cannot delete journal {}: {}", journal.getName(), error.toString()));
+        } else if (!journal.isFailed() && (journal.isExternal() || checkCount % LOCAL_PATH_CHECK_DIVISOR == 0)) {
+            AttachedDisk device = requireNonNull(findDevice(journal.isExternal()));
+            DiskTasks.handleResult(
+                    loop,
+                    journal.checkPath(journal.isExternal() ? device.writeExecutor() : device.backgroundExecutor()),
+                    _ -> {},
+                    error -> {
+                        if (journal.isExternal() || error instanceof NoSuchFileException) {
+                            retireJournal(journal, error);
+                        }
+                    });
+        }
+    }
+
+    private JournalState describeState() {
+        Map<Long, JournalDescriptor> descriptors = new LinkedHashMap<>(unreadableJournals);
+        journals.forEach(journal -> descriptors.put(journal.getId(), journal.describeJournal()));
+        return JournalState.newBuilder()
+                .addAllJournals(descriptors.values())
+                .setHasLostRecords(hasLostRecords)
+                .build();
+    }
+
+    private void trimJournals(JournalState storedState) {
+        for (JournalDescriptor descriptor : storedState.getJournalsList()) {
+            journals.stream()
+                    .filter(journal -> journal.getId() == descriptor.getId())
+                    .forEach(journal -> journal.getWriter().trimJournal(descriptor.getTrimAddress()));
+        }
+    }
+
+    private void logStateError(IOException error) {
+        LOG.warn(
+                "Cannot update the journal state of disk {}: {}",
+                dataDisk.disk().getName(),
+                error.toString());
+    }
+}

@@ -1,0 +1,76 @@
+package io.leasefs.chunkserver.volume;
+
+import io.leasefs.chunkserver.disk.DiskTasks;
+import io.leasefs.chunkserver.store.JournalStatus;
+import io.leasefs.chunkserver.store.journal.JournalDevice;
+import io.leasefs.chunkserver.store.journal.JournalOptions;
+import io.leasefs.chunkserver.store.journal.JournalSet;
+import io.leasefs.protocol.disk.AttachedDisk;
+import io.leasefs.protocol.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The settings {@code journal.directory} and {@code journal.size}. Each disk has a journal of its own in that directory, so a disk that
+ * hangs or fills holds up no other, and shares no state with them.
+ *
+ * @param journalDisks the directory with separate threads for each of {@code dataDisks}, or empty if there is none
+ * @param totalBytes 0 for the default
+ */
+public record JournalDirectory(List<AttachedDisk> dataDisks, List<AttachedDisk> journalDisks, long totalBytes) {
+    private static final Logger LOG = LoggerFactory.getLogger(JournalDirectory.class);
+
+    JournalOptions createOptions(AttachedDisk dataDisk) {
+        return new JournalOptions(
+                journalDisks.isEmpty() ? null : new JournalDevice(journalDisks.get(dataDisks.indexOf(dataDisk))),
+                totalBytes,
+                dataDisks.size());
+    }
+
+    /**
+     * Deletes the journals of disks that were replaced. It keeps all if a disk is out of service, or misses its journal: the directory
+     * may then be that of another server.
+     */
+    void deleteUnusedJournals(EventLoop loop, VolumeSet volumes) {
+        if (journalDisks.isEmpty()) {
+            return;
+        }
+        AttachedDisk device = journalDisks.getFirst();
+        DiskTasks.handleResult(
+                loop,
+                DiskTasks.submitTask(
+                                device.readExecutor(), loop, () -> device.disk().listDirectory(""))
+                        .thenCompose(names -> deleteFiles(loop, device, listUnusedJournals(names, volumes))),
+                _ -> {},
+                error -> LOG.warn(
+                        "Cannot clean journal directory {}: {}", device.disk().getName(), error.toString()));
+    }
+
+    private static List<String> listUnusedJournals(List<String> names, VolumeSet volumes) {
+        List<String> unusedNames = new ArrayList<>(names);
+        unusedNames.removeIf(name -> !JournalSet.isJournalFile(name));
+        for (Volume volume : volumes.listWorkingVolumes()) {
+            JournalStatus status = volume.getStore().describeJournal();
+            if (status.hasMissingJournal()) {
+                return List.of();
+            }
+            unusedNames.removeAll(status.externalFileNames());
+        }
+        return volumes.hasOfflineDisk() ? List.of() : unusedNames;
+    }
+
+    private static CompletableFuture<Void> deleteFiles(EventLoop loop, AttachedDisk device, List<String> names) {
+        return DiskTasks.submitAction(device.readExecutor(), loop, () -> {
+            for (String name : names) {
+                LOG.info(
+                        "Deleting the unused journal {} in {}",
+                        name,
+                        device.disk().getName());
+                device.disk().deleteFile(name);
+            }
+        });
+    }
+}
