@@ -24,6 +24,13 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <!-- PlayerPage names this version. -->
+      <groupId>org.webjars.npm</groupId>
+      <artifactId>hls.js</artifactId>
+      <version>1.5.15</version>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
       <groupId>io.leasefs</groupId>
       <artifactId>leasefs-testkit-servers</artifactId>
       <version>${project.version}</version>

@@ -49,3 +49,14 @@ host took 2.21 s and 0.50 s).
 
 The signature is a path component, not a query parameter. A player drops the query when it resolves the relative URLs of
 an HLS playlist, and keeps the path.
+
+## The page of a feed
+
+The page is static, and uses only the public timeline, playlist and clip requests. Its scripts differ from the page only in the query, so they
+load below a signed link without a public route. hls.js comes from a WebJar: the build needs no npm, and the page no other host.
+
+A browser whose URL has a user name and password refuses `fetch` of a relative URL, and `history.replaceState` with an absolute one. The first
+version met the second rule, and showed the token in its error message.
+
+The front page needs each feed's directory, but a feed's name can be a directory, a pattern, a path or a label. The leader derives it from the name and
+the latest file, and omits a feed unless the token covers both.

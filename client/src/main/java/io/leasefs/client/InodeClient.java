@@ -9,9 +9,11 @@ import io.leasefs.protocol.ChunkVersion;
 import io.leasefs.protocol.wire.ChunkList;
 import io.leasefs.protocol.wire.DirectoryPage;
 import io.leasefs.protocol.wire.Empty;
+import io.leasefs.protocol.wire.FeedDirectoryPage;
 import io.leasefs.protocol.wire.InodeStatus;
 import io.leasefs.protocol.wire.ListChunks;
 import io.leasefs.protocol.wire.ListDirectory;
+import io.leasefs.protocol.wire.ListFeedDirectories;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.SealedChunk;
@@ -66,6 +68,11 @@ public class InodeClient {
     public ListingPage listLoggedPageInUtf8Order(String path, String startAfterName, int maxEntryCount)
             throws IOException {
         return waitForResult(client.listLoggedPage(path, startAfterName, maxEntryCount, true));
+    }
+
+    public FeedDirectoryPage listFeedDirectories(ListFeedDirectories request) throws IOException {
+        return callLeader(MetadataRequest.newBuilder().setListFeedDirectories(request))
+                .getFeedDirectoryPage();
     }
 
     /** Asks the leader. The change time is {@link Long#MAX_VALUE} if {@code path} names another file than {@code fileId}. */

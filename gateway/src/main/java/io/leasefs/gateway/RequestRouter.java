@@ -8,6 +8,8 @@ import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.playback.TimeRange;
 import io.leasefs.gateway.admission.RequestAdmission;
 import io.leasefs.gateway.download.DownloadHandler;
+import io.leasefs.gateway.page.FrontPage;
+import io.leasefs.gateway.page.PlayerPage;
 import io.leasefs.gateway.playback.PlaybackHandler;
 import io.leasefs.gateway.s3.S3Handler;
 import io.leasefs.gateway.upload.EditConditions;
@@ -86,9 +88,7 @@ final class RequestRouter implements HttpServer.RequestHandler {
             admission.runDownload(exchange, _ -> {
                 checkLeaderForBrowser(exchange);
                 SignedLinks.Access access = SignedLinks.redeemLink(exchange, sharedClient, gatewaySecret);
-                if (!playback.tryAnswerRequest(exchange, access.client(), access.path(), access.limit())) {
-                    downloads.sendPath(exchange, access.client(), access.path());
-                }
+                sendPath(exchange, access.client(), access.path(), access.limit());
             });
         } else if (exchange.getHeader("Authorization").isEmpty()
                 && !requestPath.equals("/")
@@ -128,6 +128,13 @@ final class RequestRouter implements HttpServer.RequestHandler {
 
     private void handleFileRequest(HttpExchange exchange, String requestPath) throws IOException {
         LeaseFsClient client = sharedClient.withToken(exchange.getToken());
+        if (requestPath.equals("/")) {
+            admission.runDownload(exchange, _ -> {
+                checkLeaderForBrowser(exchange);
+                FrontPage.sendPage(exchange, client);
+            });
+            return;
+        }
         if (!hasPrefix(requestPath, FILES_PREFIX)) {
             throw new HttpStatusException(HttpStatus.NOT_FOUND_404, "the path must start with " + FILES_PREFIX + "/");
         }
@@ -146,10 +153,19 @@ final class RequestRouter implements HttpServer.RequestHandler {
                     checkLeaderForBrowser(exchange);
                     if (exchange.hasParameter(SignedLinks.CREATION_PARAMETER)) {
                         SignedLinks.sendNewLink(exchange, client, path);
-                    } else if (!playback.tryAnswerRequest(exchange, client, path, TimeRange.ALL)) {
-                        downloads.sendPath(exchange, client, path);
+                    } else {
+                        sendPath(exchange, client, path, TimeRange.ALL);
                     }
                 });
+        }
+    }
+
+    private void sendPath(HttpExchange exchange, LeaseFsClient client, String path, TimeRange limit)
+            throws IOException {
+        if (exchange.hasParameter(PlayerPage.PARAMETER)) {
+            PlayerPage.sendFile(exchange, client, path);
+        } else if (!playback.tryAnswerRequest(exchange, client, path, limit)) {
+            downloads.sendPath(exchange, client, path);
         }
     }
 

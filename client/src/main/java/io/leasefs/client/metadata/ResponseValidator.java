@@ -41,6 +41,7 @@ final class ResponseValidator {
                                 || !response.getFootagePage()
                                         .getNextStartAfterNamesList()
                                         .equals(request.getListFootage().getStartAfterNamesList()));
+            case LIST_FEED_DIRECTORIES -> response.hasFeedDirectoryPage();
             case LIST_CHUNKS -> isValidChunkList(response.getChunkList());
             case LIST_TRASH ->
                 response.hasTrashPage()

@@ -10,8 +10,9 @@ import java.time.temporal.ChronoUnit;
 import java.util.regex.Pattern;
 
 /** Writes a directory as HTML. Its links are relative, so that they also work below a signed link and behind a proxy. */
-final class DirectoryPage {
-    static final String SECURITY_POLICY = "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'";
+public final class DirectoryPage {
+    public static final String SECURITY_POLICY =
+            "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'";
 
     /** Unicode's Bidi_Control characters, which can make "a4pm.exe" look like "aexe.mp4". */
     private static final Pattern BIDI_CONTROL =
@@ -29,7 +30,8 @@ final class DirectoryPage {
                         : UrlPaths.encodePath(requestPath.substring(requestPath.lastIndexOf('/') + 1)) + "/");
     }
 
-    void writeHeader(String path) throws IOException {
+    /** Writes the start of any page of the gateway that has a table. */
+    public static void writeHeading(Writer writer, String title) throws IOException {
         writer.write("""
             <!DOCTYPE html>
             <html lang="en">
@@ -43,9 +45,16 @@ final class DirectoryPage {
               th:nth-child(2), td:nth-child(2) { text-align: right }
             </style>
             <h1>%1$s</h1>
+            """.formatted(escapeName(title)));
+    }
+
+    void writeHeader(String path) throws IOException {
+        writeHeading(writer, path);
+        writer.write("""
+            <p><a href="?player">Play by time</a>
             <table>
             <tr><th>Name<th>Bytes<th>Modified<th>State
-            """.formatted(HtmlEscapers.htmlEscaper().escape(revealControls(path))));
+            """);
         if (!path.equals("/")) {
             writer.write("<tr><td><a href=\"%s../\">../</a>\n".formatted(linkPrefix));
         }
@@ -66,7 +75,7 @@ final class DirectoryPage {
         writer.write("<tr><td><a href=\"%s\">%s</a><td>%s<td>%s<td>%s\n"
                 .formatted(
                         url,
-                        HtmlEscapers.htmlEscaper().escape(revealControls(name)),
+                        escapeName(name),
                         entry.isDirectory() ? "" : (entry.isLengthLowerBound() ? "at least " : "") + entry.length(),
                         Instant.ofEpochMilli(entry.modificationTimeMillis()).truncatedTo(ChronoUnit.SECONDS),
                         state));
@@ -76,9 +85,12 @@ final class DirectoryPage {
         writer.write("</table>\n</html>\n");
     }
 
-    private static String revealControls(String name) {
-        return BIDI_CONTROL
-                .matcher(name)
-                .replaceAll(match -> "<U+%04X>".formatted((int) match.group().charAt(0)));
+    /** Returns HTML that shows {@code name} as text, with its bidirectional controls as code points. */
+    public static String escapeName(String name) {
+        return HtmlEscapers.htmlEscaper()
+                .escape(BIDI_CONTROL
+                        .matcher(name)
+                        .replaceAll(match ->
+                                "<U+%04X>".formatted((int) match.group().charAt(0))));
     }
 }

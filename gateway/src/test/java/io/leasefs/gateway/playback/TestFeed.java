@@ -26,11 +26,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /** Records clips with a clock of its own, as a camera would deliver them. A clip has 25 frames and one key frame per second. */
-final class TestFeed {
-    static final Instant START = Instant.parse("2026-03-01T12:00:00Z");
+public final class TestFeed {
+    public static final Instant START = Instant.parse("2026-03-01T12:00:00Z");
     static final int FRAME_MILLIS = 40;
 
-    enum Format {
+    public enum Format {
         TS(Clips.MPEG_TS),
         MP4(Clips.FRAGMENTED_MP4),
         MKV(Clips.MATROSKA + " -cluster_size_limit 9M -cluster_time_limit 9000");
@@ -42,11 +42,11 @@ final class TestFeed {
         }
     }
 
-    /** @param units the frames, fragments or clusters. The first has the header. */
+    /** A clip whose {@code units} are its frames, fragments or clusters. The first has the header. */
     @SuppressWarnings("ArrayRecordComponent") // Sources are never compared.
-    record Source(Format format, byte[] bytes, List<byte[]> units, List<String> frames) {}
+    public record Source(Format format, byte[] bytes, List<byte[]> units, List<String> frames) {}
 
-    final String path = "/cameras/" + UUID.randomUUID();
+    public final String path = "/cameras/" + UUID.randomUUID();
     final Footage footage;
 
     private final LeaseFsClient client;
@@ -54,7 +54,7 @@ final class TestFeed {
     private int fileCount;
     private long nowMillis;
 
-    TestFeed(LeaseFsClient client, Path directory) throws IOException {
+    public TestFeed(LeaseFsClient client, Path directory) throws IOException {
         this.client = client;
         this.directory = directory;
         footage = new Footage(client, path);
@@ -64,15 +64,15 @@ final class TestFeed {
         return new TimeRange(getTime(fromSeconds), getTime(toSeconds));
     }
 
-    static Instant getTime(double seconds) {
+    public static Instant getTime(double seconds) {
         return START.plusMillis(Math.round(seconds * 1000));
     }
 
-    static double getSeconds(Instant time) {
+    public static double getSeconds(Instant time) {
         return Duration.between(START, time).toMillis() / 1000.0;
     }
 
-    Source encodeSource(Format format, int seconds, String options) throws Exception {
+    public Source encodeSource(Format format, int seconds, String options) throws Exception {
         byte[] bytes = Clips.encodeClip(seconds, Clips.H264_AND_AAC + " -sc_threshold 0" + options + format.options);
         List<Integer> offsets = new ArrayList<>(
                 switch (format) {
@@ -97,20 +97,20 @@ final class TestFeed {
     }
 
     /** Records a new file whose first frame is captured {@code startSeconds} after {@link #START}. */
-    void recordFile(Source source, double startSeconds) throws IOException {
+    public void recordFile(Source source, double startSeconds) throws IOException {
         Upload upload = startUpload(source);
         upload.writeSeconds(0, source.frames.size() / 25, startSeconds);
         upload.writer.closeAtEnd();
     }
 
-    Upload startUpload(Source source) throws IOException {
+    public Upload startUpload(Source source) throws IOException {
         String filePath =
                 "%s/day %d/%d.%s".formatted(path, fileCount / 2, fileCount++, Ascii.toLowerCase(source.format.name()));
         return new Upload(source, filePath, client.createFile(filePath, CreateOptions.DEFAULT.withCreateParents(true)));
     }
 
     /** Fails at any error of the decoder, and scales no frame. */
-    List<String> decodeFrames(byte[] file) throws Exception {
+    public List<String> decodeFrames(byte[] file) throws Exception {
         return Clips.decodeFrames("-i " + Files.write(directory.resolve("clip"), file) + " -autoscale 0");
     }
 
@@ -122,9 +122,9 @@ final class TestFeed {
         }
     }
 
-    final class Upload {
+    public final class Upload {
         final String filePath;
-        final RecordingWriter writer;
+        public final RecordingWriter writer;
         private final Source source;
         private CompletableFuture<Long> lastFlush = CompletableFuture.completedFuture(0L);
 
@@ -135,7 +135,7 @@ final class TestFeed {
         }
 
         /** Writes and flushes a part of the source, whose first frame is captured at {@code startSeconds}. MP4 arrives a fragment late. */
-        void writeSeconds(int firstSecond, int endSecond, double startSeconds) throws IOException {
+        public void writeSeconds(int firstSecond, int endSecond, double startSeconds) throws IOException {
             int unitCount = source.format == Format.TS ? 25 : 1;
             for (int index = firstSecond * unitCount; index < endSecond * unitCount; index++) {
                 nowMillis = getTime(startSeconds

@@ -3,6 +3,7 @@ package io.leasefs.metadata.access;
 import io.leasefs.metadata.audit.Auditor;
 import io.leasefs.metadata.log.ReadBatcher;
 import io.leasefs.metadata.log.Responses;
+import io.leasefs.metadata.namespace.FeedDirectories;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.namespace.TokenTable.TokenEntry;
 import io.leasefs.protocol.error.LeaseFsException;
@@ -163,6 +164,12 @@ public final class AccessFilter {
                     connection,
                     request,
                     response -> callback.accept(response.hasFailure() ? response : createCredentials(token, request)));
+        } else if (request.hasListFeedDirectories()) {
+            requestHandler.handleRequest(
+                    connection,
+                    request,
+                    response ->
+                            callback.accept(response.hasFailure() ? response : listFeedDirectories(token, request)));
         } else if (request.hasAdmin()) {
             requestHandler.handleRequest(
                     connection,
@@ -174,6 +181,16 @@ public final class AccessFilter {
             requestHandler.handleRequest(connection, request, callback);
         }
         return null;
+    }
+
+    private MetadataResponse listFeedDirectories(TokenEntry token, MetadataRequest request) {
+        return Responses.computeResponse(() -> {
+            Authorizer.checkPermission(token, Permission.READ);
+            return MetadataResponse.newBuilder()
+                    .setFeedDirectoryPage(FeedDirectories.listDirectories(
+                            stateSupplier.get(), token, request.getListFeedDirectories()))
+                    .build();
+        });
     }
 
     private MetadataResponse createCredentials(TokenEntry token, MetadataRequest request) {

@@ -56,6 +56,8 @@ public final class AccessPolicy {
                 List.of(new ToPath(RECORD, request.getListRefusedCreations().getDirectoryPath()));
             case LIST_FOOTAGE ->
                 List.of(new ToPath(READ, request.getListFootage().getPath()));
+            // The access filter omits the feeds that the token may not read.
+            case LIST_FEED_DIRECTORIES -> ANY_TOKEN;
             case LIST_TRASH -> List.of(new ToPath(READ, request.getListTrash().getPath()));
             case INGEST_HEARTBEAT -> List.of(new ToPath(INGEST, "/"));
             case LIST_FEEDS -> List.of(new ToPath(READ, request.getListFeeds().getPath()));

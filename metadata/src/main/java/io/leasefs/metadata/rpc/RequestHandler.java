@@ -153,6 +153,8 @@ final class RequestHandler {
                         caller,
                         response -> response.setHoldPage(
                                 state.getNamespace().getHolds().listHolds(request.getListHoldsAfterInodeId())));
+            // The access filter, which knows the token, adds the page.
+            case LIST_FEED_DIRECTORIES -> answerRead(caller, response -> response);
             case CREATE_READ_LINK, GET_S3_CREDENTIALS -> prepareSigning(caller);
             case GET_STATUS, REDEEM_READ_LINK, REDEEM_S3_SIGNATURE, BODY_NOT_SET ->
                 callback.accept(Responses.wrapFailure(

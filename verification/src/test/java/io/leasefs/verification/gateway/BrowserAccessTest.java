@@ -163,10 +163,11 @@ class BrowserAccessTest extends GatewayTestCase {
             browser.openUrl(createLink("/pages"));
         }
         browser.saveScreenshot("directory-page");
-        assertThat(browser.getTexts("a")).containsExactly("../", "a: b/", "clip.mp4", "play", "live.ts", "follow");
+        assertThat(browser.getTexts("a"))
+                .containsExactly("Play by time", "../", "a: b/", "clip.mp4", "play", "live.ts", "follow");
         browser.clickElement("tr:nth-child(3) a");
         browser.waitForText("h1", "^/pages/a: b$");
-        assertThat(browser.getTexts("a")).containsExactly("../", name);
+        assertThat(browser.getTexts("a")).containsExactly("Play by time", "../", name);
         browser.clickElement("tr:nth-child(3) a");
         browser.waitForText("body", "^content$");
     }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -64,7 +65,16 @@ public final class Browser implements AutoCloseable {
         return String.valueOf(driver.executeScript("return " + expression));
     }
 
-    void setWindowWidth(int width) {
+    public void setTimeZone(String zoneId) {
+        driver.executeCdpCommand("Emulation.setTimezoneOverride", Map.of("timezoneId", zoneId));
+    }
+
+    public void setDownloadDirectory(Path directory) {
+        driver.executeCdpCommand(
+                "Browser.setDownloadBehavior", Map.of("behavior", "allow", "downloadPath", directory.toString()));
+    }
+
+    public void setWindowWidth(int width) {
         driver.manage().window().setSize(new Dimension(width, 1800));
     }
 
@@ -100,7 +110,7 @@ public final class Browser implements AutoCloseable {
     }
 
     /** Returns the console messages since the previous call, which include script errors and policy violations. */
-    List<String> drainConsole() {
+    public List<String> drainConsole() {
         return Lists.transform(driver.manage().logs().get(LogType.BROWSER).getAll(), Object::toString);
     }
 
