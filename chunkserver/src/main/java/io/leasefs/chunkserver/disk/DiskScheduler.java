@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver.disk;
 
+import io.leasefs.protocol.wire.ReadRequest.ReadPurpose;
 import io.leasefs.protocol.disk.AttachedDisk;
 import io.leasefs.protocol.disk.Disk;
 import java.time.Duration;
@@ -17,7 +18,8 @@ import java.util.function.LongSupplier;
  * <p>A write task starts at once. Every read and background task is a <em>slice</em>. Slices share one concurrency
  * limit, which halves when a slice takes longer than {@link #TARGET_SLICE_NANOS}: it is 1 on a hard disk, and grows on
  * flash. Running writes take one unit of the limit, except at the moment when one of them ends, so a slice runs between
- * two writes and is not starved. Reads rotate among their flows, and every third slice is background work.
+ * two writes and is not starved. Every third slice is background work. The reads of copies alternate with those of
+ * clients, however many those are, and three of four go to urgent copies. Within a purpose, reads rotate among their flows.
  * A disk without recent writes runs at least two slices, so that it transfers while the other one is verified.
  */
 public final class DiskScheduler {
@@ -32,18 +34,23 @@ public final class DiskScheduler {
     private static final int FAST_ROUNDS_PER_INCREASE = 8;
 
     private static final int READS_PER_BACKGROUND_SLICE = 2;
+    private static final int URGENT_READS_PER_COPY_READ = 3;
 
     /** Twice the flush interval of a recording. */
     private static final long WRITE_EXPIRY_NANOS = Duration.ofSeconds(2).toNanos();
 
     private final AttachedDisk device;
     private final LongSupplier clock;
-    private final SequencedMap<Object, Queue<Runnable>> readsByFlow = new LinkedHashMap<>();
+    private final FlowQueue clientReads = new FlowQueue();
+    private final FlowQueue copyReads = new FlowQueue();
+    private final FlowQueue urgentCopyReads = new FlowQueue();
     private final Queue<Runnable> backgroundTasks = new ArrayDeque<>();
     private long lastWriteNanos;
     private int sliceLimit = 1;
     private int fastSliceCount;
     private int consecutiveReadCount;
+    private int consecutiveUrgentCount;
+    private boolean wasLastReadForCopy;
     private int runningSliceCount;
     private int runningWriteCount;
     private boolean wasLastSliceSlow;
@@ -63,7 +70,16 @@ public final class DiskScheduler {
 
     /** Returns an executor whose tasks start in order, alternating with those of other values of {@code flow}. */
     public Executor getReadExecutor(Object flow) {
-        return task -> submitRead(flow, task);
+        return getReadExecutor(flow, ReadPurpose.CLIENT);
+    }
+
+    public Executor getReadExecutor(Object flow, ReadPurpose purpose) {
+        FlowQueue queue = switch (purpose) {
+            case CLIENT, UNRECOGNIZED -> clientReads;
+            case COPY -> copyReads;
+            case URGENT_COPY -> urgentCopyReads;
+        };
+        return task -> submitRead(queue, flow, task);
     }
 
     /** Returns whether the last slice took long enough for a seek to matter. */
@@ -100,8 +116,8 @@ public final class DiskScheduler {
         startSlices(true);
     }
 
-    private synchronized void submitRead(Object flow, Runnable task) {
-        readsByFlow.computeIfAbsent(flow, _ -> new ArrayDeque<>()).add(task);
+    private synchronized void submitRead(FlowQueue queue, Object flow, Runnable task) {
+        queue.addTask(flow, task);
         startSlices(false);
     }
 
@@ -114,7 +130,7 @@ public final class DiskScheduler {
         int writeShare = runningWriteCount > 0 && !hasWriteEnded && !areWritesHung ? 1 : 0;
         int limit = hasRecentWrites() ? sliceLimit : Math.max(sliceLimit, 2);
         while (runningSliceCount + writeShare < limit && hasQueuedSlice()) {
-            if (readsByFlow.isEmpty()
+            if (!hasQueuedRead()
                     || (!backgroundTasks.isEmpty() && consecutiveReadCount >= READS_PER_BACKGROUND_SLICE)) {
                 consecutiveReadCount = 0;
                 startSlice(device.backgroundExecutor(), backgroundTasks.remove());
@@ -126,16 +142,26 @@ public final class DiskScheduler {
     }
 
     private boolean hasQueuedSlice() {
-        return !readsByFlow.isEmpty() || !backgroundTasks.isEmpty();
+        return hasQueuedRead() || !backgroundTasks.isEmpty();
+    }
+
+    private boolean hasQueuedRead() {
+        return !clientReads.isEmpty() || hasQueuedCopyRead();
+    }
+
+    private boolean hasQueuedCopyRead() {
+        return !copyReads.isEmpty() || !urgentCopyReads.isEmpty();
     }
 
     private Runnable takeNextRead() {
-        Map.Entry<Object, Queue<Runnable>> flow = readsByFlow.pollFirstEntry();
-        Runnable task = flow.getValue().remove();
-        if (!flow.getValue().isEmpty()) {
-            readsByFlow.putLast(flow.getKey(), flow.getValue());
+        wasLastReadForCopy = hasQueuedCopyRead() && (clientReads.isEmpty() || !wasLastReadForCopy);
+        if (!wasLastReadForCopy) {
+            return clientReads.takeTask();
         }
-        return task;
+        boolean isUrgent = !urgentCopyReads.isEmpty()
+                && (copyReads.isEmpty() || consecutiveUrgentCount < URGENT_READS_PER_COPY_READ);
+        consecutiveUrgentCount = isUrgent ? Math.min(consecutiveUrgentCount + 1, URGENT_READS_PER_COPY_READ) : 0;
+        return (isUrgent ? urgentCopyReads : copyReads).takeTask();
     }
 
     private void startSlice(Executor executor, Runnable task) {

@@ -1,6 +1,7 @@
 package io.leasefs.chunkserver.read;
 
 import io.leasefs.chunkserver.disk.DiskTasks;
+import io.leasefs.protocol.wire.ReadRequest.ReadPurpose;
 import io.leasefs.chunkserver.store.StoredReplica;
 import io.leasefs.chunkserver.volume.Volume;
 import io.leasefs.protocol.Packets;
@@ -21,7 +22,7 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The reads that wait for a disk, in one queue per replica. On a disk that seeks, consecutive requests share one read.
+ * The reads that wait for a disk, in one queue per replica and purpose. On a disk that seeks, consecutive requests share one read.
  * A request with {@code may_refuse} is refused when its disk is slow or its queue does not move. Thread-safe.
  */
 final class DiskReads {
@@ -60,7 +61,9 @@ final class DiskReads {
         long lastProgressNanos;
     }
 
-    private final Map<StoredReplica, ReplicaQueue> queues = new HashMap<>();
+    private record Flow(StoredReplica replica, ReadPurpose purpose) {}
+
+    private final Map<Flow, ReplicaQueue> queues = new HashMap<>();
 
     /** Returns the result of {@link StoredReplica#readPackets}, on {@code loop}, which must be the calling thread. */
     CompletableFuture<ByteBuf> submitRead(EventLoop loop, Volume volume, StoredReplica replica, ReadRequest request) {
@@ -77,56 +80,57 @@ final class DiskReads {
                     read.result()::completeExceptionally);
             return read.result();
         }
+        var flow = new Flow(replica, request.getPurpose());
         if (request.getMayRefuse()) {
             if (volume.getMonitor().isSlow()) {
                 return CompletableFuture.supplyAsync(() -> read, loop)
                         .thenCompose(_ -> CompletableFuture.failedFuture(createRefusal(volume)));
             }
-            scheduleCheck(volume, replica, read);
+            scheduleCheck(volume, flow, read);
         }
         volume.failOnOutage(loop, read.result());
-        queueRead(volume, replica, read);
+        queueRead(volume, flow, read);
         return read.result();
     }
 
-    private synchronized void queueRead(Volume volume, StoredReplica replica, Read read) {
-        ReplicaQueue queue = queues.get(replica);
+    private synchronized void queueRead(Volume volume, Flow flow, Read read) {
+        ReplicaQueue queue = queues.get(flow);
         if (queue == null) {
             queue = new ReplicaQueue();
             queue.lastProgressNanos = read.loop().getNanoTime();
-            queues.put(replica, queue);
-            scheduleTask(volume, replica);
+            queues.put(flow, queue);
+            scheduleTask(volume, flow);
         }
         queue.reads.add(read);
     }
 
-    private void scheduleTask(Volume volume, StoredReplica replica) {
-        volume.getScheduler().getReadExecutor(replica).execute(() -> serveReads(volume, replica));
+    private void scheduleTask(Volume volume, Flow flow) {
+        volume.getScheduler().getReadExecutor(flow, flow.purpose()).execute(() -> serveReads(volume, flow));
     }
 
-    private void scheduleCheck(Volume volume, StoredReplica replica, Read read) {
+    private void scheduleCheck(Volume volume, Flow flow, Read read) {
         EventLoop.Timer timer = read.loop().schedule(CHECK_INTERVAL_NANOS, () -> {
             boolean isSlow = volume.getMonitor().isSlow();
-            if (tryRemoveRead(replica, read, isSlow ? 0 : MAX_STALL_NANOS) || isSlow) {
+            if (tryRemoveRead(flow, read, isSlow ? 0 : MAX_STALL_NANOS) || isSlow) {
                 read.result().completeExceptionally(createRefusal(volume));
             } else {
-                scheduleCheck(volume, replica, read);
+                scheduleCheck(volume, flow, read);
             }
         });
         read.result().whenComplete((_, _) -> timer.cancel());
     }
 
     /** Removes {@code read} if it is queued, and its queue has not moved for {@code minStallNanos}. */
-    private synchronized boolean tryRemoveRead(StoredReplica replica, Read read, long minStallNanos) {
-        ReplicaQueue queue = queues.get(replica);
+    private synchronized boolean tryRemoveRead(Flow flow, Read read, long minStallNanos) {
+        ReplicaQueue queue = queues.get(flow);
         return queue != null
                 && read.loop().getNanoTime() - queue.lastProgressNanos >= minStallNanos
                 && queue.reads.remove(read);
     }
 
     /** Removes the oldest read, and those that continue it. */
-    private synchronized List<Read> takeReads(Volume volume, StoredReplica replica) {
-        ReplicaQueue queue = queues.remove(replica);
+    private synchronized List<Read> takeReads(Volume volume, Flow flow) {
+        ReplicaQueue queue = queues.remove(flow);
         if (queue == null || queue.reads.isEmpty()) {
             return List.of();
         }
@@ -141,8 +145,8 @@ final class DiskReads {
         }
         if (!queue.reads.isEmpty()) {
             queue.lastProgressNanos = reads.getFirst().loop().getNanoTime();
-            queues.put(replica, queue);
-            scheduleTask(volume, replica);
+            queues.put(flow, queue);
+            scheduleTask(volume, flow);
         }
         return reads;
     }
@@ -155,18 +159,18 @@ final class DiskReads {
     }
 
     /** The first read always gets an answer. Any other that the result does not reach is queued again. Blocks. */
-    private void serveReads(Volume volume, StoredReplica replica) {
-        List<Read> reads = takeReads(volume, replica);
+    private void serveReads(Volume volume, Flow flow) {
+        List<Read> reads = takeReads(volume, flow);
         if (reads.isEmpty()) {
             return;
         }
         Read first = reads.getFirst();
         ByteBuf packets;
         try {
-            packets = replica.readPackets(first.offset(), (int) (reads.getLast().getEndOffset() - first.offset()));
+            packets = flow.replica().readPackets(first.offset(), (int) (reads.getLast().getEndOffset() - first.offset()));
         } catch (IOException e) {
             first.loop().execute(() -> first.result().completeExceptionally(e));
-            reads.subList(1, reads.size()).forEach(read -> queueRead(volume, replica, read));
+            reads.subList(1, reads.size()).forEach(read -> queueRead(volume, flow, read));
             return;
         }
         if (reads.size() == 1) {
@@ -176,7 +180,7 @@ final class DiskReads {
         for (Read read : reads) {
             ByteBuf part = copyPackets(packets, read);
             if (part == null) {
-                queueRead(volume, replica, read);
+                queueRead(volume, flow, read);
             } else {
                 read.completeWith(part);
             }

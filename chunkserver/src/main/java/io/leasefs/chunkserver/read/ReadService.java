@@ -36,6 +36,10 @@ public final class ReadService {
 
     final LongAdder sentBytes = new LongAdder();
     private final SharedByteBudget budget = new SharedByteBudget(READ_BUFFER_BYTES);
+
+    /** Copies have buffers of their own, so that clients cannot reduce them to one read at a time. */
+    final SharedByteBudget copyBudget = new SharedByteBudget(READ_BUFFER_BYTES);
+
     private final DiskReads diskReads = new DiskReads();
     final GrantVerifier grants;
     final ReaderConnections readers;

@@ -40,12 +40,12 @@ final class ReadSession implements ConnectionListener<ReadRequest> {
     private static final Duration SEND_TIMEOUT = Duration.ofSeconds(60);
 
     private final ReadService service;
-    private final SharedByteBudget budget;
     private final EventLoop loop;
     private final Connection<ReadResponse> connection;
     private final Queue<ReadRequest> queuedRequests = new ArrayDeque<>();
     private EventLoop.@Nullable Timer sendTimer;
     private ReaderConnections.@Nullable Registration registration;
+    private SharedByteBudget budget;
     private int runningCount;
     private int chargedCount;
     private long releasedCount;
@@ -117,6 +117,7 @@ final class ReadSession implements ConnectionListener<ReadRequest> {
         }
         if (registration == null) {
             connection.markAuthenticated();
+            budget = request.getPurpose() == ReadRequest.ReadPurpose.CLIENT ? budget : service.copyBudget;
             registration = service.readers.registerConnection(loop, this::close);
         }
 

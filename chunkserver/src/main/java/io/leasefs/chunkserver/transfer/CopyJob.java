@@ -28,11 +28,11 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One copy: it alternates between a read from a source and an append to a temporary replica, and then installs that
- * replica. It stays with one source until that fails, and fails when every source has failed at the same offset.
- */
-final class CopyJob implements ReadListener, AppendListener {
+/** One copy: it appends the packets of its sources to a temporary replica, and then installs that replica. */
+final class CopyJob implements AppendListener {
+    /** The most bytes that are requested and not yet written. */
+    private static final int WINDOW_BYTES = 4 << 20;
+
     final CopyReplica command;
     final CompletableFuture<CopyResult> result = new CompletableFuture<>();
 
@@ -43,8 +43,8 @@ final class CopyJob implements ReadListener, AppendListener {
     private @Nullable UnsealedReplica copy;
     private final Progress extent;
     private long nextOffset;
-    private int sourceIndex;
-    private int failedSourceCount;
+    private @Nullable CopySourceReader reader;
+    private boolean isCreating;
     private boolean isInstalling;
 
     CopyJob(ReplicaCopier copier, CopyReplica command) {
@@ -71,28 +71,27 @@ final class CopyJob implements ReadListener, AppendListener {
             failCopy(e.getFailure());
             return;
         }
+        reader = new CopySourceReader(copier, command, copier.getRateLimiter(volume), this::continueCopy, this::failCopy);
         continueCopy();
     }
 
     /** The replica's header needs the epoch of its packets, so the first of them precedes the creation. */
-    private void createReplica(long packetEpoch, Runnable successHandler, Runnable cleanup) {
+    private void createReplica(long packetEpoch) {
         var header = new ReplicaHeader(chunkId, command.getVersion(), packetEpoch, 0, command.getPipelineId(), false);
+        isCreating = true;
         DiskTasks.handleResult(
                 copier.loop,
                 getVolume().getStore().createCopy(header),
                 replica -> {
                     copy = replica;
+                    isCreating = false;
                     if (result.isDone()) {
-                        cleanup.run();
                         deleteCopy(replica);
                     } else {
-                        successHandler.run();
+                        continueCopy();
                     }
                 },
-                error -> {
-                    cleanup.run();
-                    onAppendFailure(error);
-                });
+                this::onAppendFailure);
     }
 
     void cancelCopy() {
@@ -102,23 +101,12 @@ final class CopyJob implements ReadListener, AppendListener {
     }
 
     void failCopy(Failure failure) {
+        if (reader != null) {
+            reader.close();
+        }
         if (result.complete(createResult().setFailure(failure).build()) && copy != null) {
             deleteCopy(copy);
         }
-    }
-
-    @Override
-    public void onPackets(VerifiedPackets packets) {
-        if (result.isDone()) {
-            return;
-        }
-        if (!command.hasOrigin()) {
-            addPackets(packets.buffer());
-            return;
-        }
-        ByteBuf buffer = PacketTranslator.translatePackets(copier.allocator, packets.buffer(), command);
-        addPackets(buffer);
-        buffer.release();
     }
 
     private void addPackets(ByteBuf buffer) {
@@ -126,7 +114,11 @@ final class CopyJob implements ReadListener, AppendListener {
         while (Packets.getEndOffset(buffer, startIndex) <= nextOffset) {
             startIndex += Packets.getPacketLength(buffer, startIndex);
         }
-        long packetEpoch = copy == null ? Packets.getEpoch(buffer, startIndex) : copy.getPacketEpoch();
+        if (copy == null) {
+            createReplica(Packets.getEpoch(buffer, startIndex));
+            return;
+        }
+        long packetEpoch = copy.getPacketEpoch();
         int endIndex = startIndex;
         while (endIndex < buffer.writerIndex()
                 && Packets.getEpoch(buffer, endIndex) == packetEpoch
@@ -137,7 +129,7 @@ final class CopyJob implements ReadListener, AppendListener {
             endIndex += Packets.getPacketLength(buffer, endIndex);
         }
         if (endIndex == startIndex) {
-            onFailure(LeaseFsException.createFailure(
+            getReader().rejectPackets(nextOffset, LeaseFsException.createFailure(
                     ErrorCode.CHECKSUM_MISMATCH,
                     "no packet of chunk %s and epoch %d starts at offset %d",
                     chunkId,
@@ -145,21 +137,8 @@ final class CopyJob implements ReadListener, AppendListener {
                     nextOffset));
             return;
         }
-        failedSourceCount = 0;
+        getReader().acceptPackets();
         appendPackets(buffer.retainedSlice(startIndex, endIndex - startIndex));
-    }
-
-    @Override
-    public void onFailure(Failure failure) {
-        if (++failedSourceCount == command.getSourcesCount()) {
-            failCopy(failure.toBuilder()
-                    .setSuspectStorageId(
-                            command.getSources(sourceIndex).getEndpoint().getStorageId())
-                    .build());
-        } else {
-            sourceIndex = (sourceIndex + 1) % command.getSourcesCount();
-            readPackets();
-        }
     }
 
     @Override
@@ -174,48 +153,43 @@ final class CopyJob implements ReadListener, AppendListener {
     }
 
     private void continueCopy() {
-        if (result.isDone()) {
-            return;
-        }
-        if (isFencedCopy()
-                && nextOffset == extent.getFlushPoint()
-                && copiedPackets.getProgress().getFlushPoint() < nextOffset) {
-            appendFlushPacket();
-        } else if (nextOffset < extent.getEndOffset()) {
-            copier.getRateLimiter(getVolume())
-                    .scheduleTransfer(getReadLength(), command.getIsUrgent(), this::readPackets);
-        } else if (copy == null) {
-            createReplica(command.getPacketEpoch(), this::continueCopy, () -> {});
-        } else {
-            isInstalling = true;
-            DiskTasks.handleResult(
-                    copier.loop,
-                    copier.replicaManager.installCopy(getCopy(), extent),
-                    _ -> result.complete(createResult().build()),
-                    this::onAppendFailure);
+        while (!result.isDone() && !isCreating && !isInstalling) {
+            boolean lacksFlushPacket = isFencedCopy()
+                    && nextOffset == extent.getFlushPoint()
+                    && copiedPackets.getProgress().getFlushPoint() < nextOffset;
+            if (!lacksFlushPacket && nextOffset < extent.getEndOffset()) {
+                long writtenOffset = Math.max(extent.getStartOffset(), getWrittenProgress().getEndOffset());
+                getReader().readAhead(writtenOffset + WINDOW_BYTES);
+                ByteBuf packets = getReader().findPackets(nextOffset);
+                if (packets == null) {
+                    return;
+                }
+                addPackets(packets);
+            } else if (copy == null) {
+                createReplica(command.getPacketEpoch());
+            } else if (lacksFlushPacket) {
+                appendFlushPacket();
+            } else if (PacketSequence.includesProgress(getWrittenProgress(), copiedPackets.getProgress())) {
+                installCopy();
+            } else {
+                return;
+            }
         }
     }
 
-    private void readPackets() {
-        if (result.isDone()) {
-            return;
-        }
-        CopySource source = command.getSources(sourceIndex);
-        long sourceFileId = command.hasOrigin() ? command.getOrigin().getFileId() : command.getFileId();
-        ReadRequest.Builder request = ReadRequest.newBuilder()
-                .setFileId(sourceFileId)
-                .setChunkIndex(source.hasChunkIndex() ? source.getChunkIndex() : command.getChunkIndex())
-                .setPipelineId(command.getIsPrefix() ? PipelineIds.MATCH_BY_VERSION : command.getPipelineId())
-                .setVersion(source.getVersion())
-                .setGrant(copier.grants.signCopyGrant(sourceFileId))
-                .setOffset(command.getOrigin().getOffset() + nextOffset)
-                .setLength(getReadLength());
-        copier.readPool.readPackets(source.getEndpoint().getAddress(), request, this);
+    private void installCopy() {
+        isInstalling = true;
+        getReader().close();
+        DiskTasks.handleResult(
+                copier.loop,
+                copier.replicaManager.installCopy(getCopy(), extent),
+                _ -> result.complete(createResult().build()),
+                this::onAppendFailure);
     }
 
     /** A read may omit empty packets at the ends of its range, and a later recovery needs the last flush point. */
     private void appendFlushPacket() {
-        long packetEpoch = copy == null ? command.getPacketEpoch() : copy.getPacketEpoch();
+        long packetEpoch = getCopy().getPacketEpoch();
         int headerLength = Packets.getHeaderLength(packetEpoch);
         ByteBuf packet = copier.allocator.buffer(headerLength).writerIndex(headerLength);
         Packets.setHeader(packet, 0, new PacketHeader(command.getFileId(), packetEpoch, nextOffset, 0, true));
@@ -224,10 +198,7 @@ final class CopyJob implements ReadListener, AppendListener {
     }
 
     private void appendPackets(ByteBuf packets) {
-        if (copy == null) {
-            createReplica(
-                    Packets.getEpoch(packets, packets.readerIndex()), () -> appendPackets(packets), packets::release);
-        } else if (getVolume().chargeBytes(packets.readableBytes())) {
+        if (getVolume().chargeBytes(packets.readableBytes())) {
             getCopy().appendPackets(packets, this);
         } else {
             packets.release();
@@ -244,8 +215,12 @@ final class CopyJob implements ReadListener, AppendListener {
         return command.getPipelineId() != PipelineIds.SEALED_COPY;
     }
 
-    private int getReadLength() {
-        return (int) Math.min(extent.getEndOffset() - nextOffset, Protocols.MAX_READ_BYTES);
+    private Progress getWrittenProgress() {
+        return copy == null ? Progress.getDefaultInstance() : copy.getDurable();
+    }
+
+    private CopySourceReader getReader() {
+        return Objects.requireNonNull(reader);
     }
 
     private UnsealedReplica getCopy() {

@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver.disk;
 
+import io.leasefs.protocol.wire.ReadRequest.ReadPurpose;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.protocol.disk.AttachedDisk;
@@ -55,6 +56,21 @@ final class DiskSchedulerTest {
         finishAllTasks();
 
         assertThat(finishedNames).containsExactly("export", "export", "scrub", "player", "export", "scrub", "export");
+    }
+
+    @Test
+    void givesEveryOtherReadToCopiesAndThreeOfFourToUrgentOnes() {
+        for (int index = 0; index < 100; index++) {
+            submitTasks(scheduler.getReadExecutor(index), "client", 1);
+        }
+        submitTasks(scheduler.getReadExecutor("copy", ReadPurpose.COPY), "copy", 10);
+        submitTasks(scheduler.getReadExecutor("urgent", ReadPurpose.URGENT_COPY), "urgent", 10);
+
+        finishAllTasks();
+
+        assertThat(finishedNames)
+                .startsWith("client", "urgent", "client", "urgent", "client", "urgent", "client", "copy", "client", "urgent")
+                .hasSize(120);
     }
 
     @Test
