@@ -51,7 +51,7 @@ public final class WriteStatistics {
     }
 
     /** Must be called once per {@code interval}. */
-    void updateRate(Duration interval) {
+    public void updateRate(Duration interval) {
         long sample = (writtenBytes - sampledBytes) * 1000 / interval.toMillis();
         bytesPerSecond += Math.floorDiv(sample - bytesPerSecond, RATE_SAMPLE_COUNT);
         sampledBytes = writtenBytes;

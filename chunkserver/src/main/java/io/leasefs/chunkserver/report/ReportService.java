@@ -134,6 +134,7 @@ public final class ReportService {
 
     private void sendHeartbeats() {
         loop.schedule(Protocols.REPORT_HEARTBEAT_INTERVAL.toNanos(), this::sendHeartbeats);
+        pipelineService.getStatistics().updateRate(Protocols.REPORT_HEARTBEAT_INTERVAL);
         ServerHeartbeat activity = ServerHeartbeat.newBuilder()
                 .addAllActiveLeases(pipelineService.drainActiveLeases())
                 .setFlushes(pipelineService.getStatistics().drainFlushes())

@@ -165,6 +165,9 @@ class RepairLimitTest {
             runForSeconds(1);
         }
 
+        assertThat(getStorage().getRepair().getHeadroomBytes() / CHUNK_BYTES)
+                .as("5% of the capacity, which two hours of this feed exceed")
+                .isBetween(299L, 301L);
         // Six servers have room for about 1,700 more chunks, and the feed adds one per second.
         assertThat(getStorage().getSecondsUntilFull()).isBetween(1500L, 2100L);
 

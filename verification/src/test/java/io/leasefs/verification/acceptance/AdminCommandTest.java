@@ -105,6 +105,26 @@ class AdminCommandTest {
     }
 
     @Test
+    void pausesRepairAndChangesItsRate() throws Exception {
+        cluster = TestCluster.startCluster(
+                ClusterSettings.DEFAULT.withMetadataServerCount(1).withChunkServerCount(4));
+        cluster.writeFile("/closed", CONTENT, 1000);
+        runAdmin("repair", "--rate", "1").assertFailure("between 1KiB and 1TiB");
+        runAdmin("repair", "--pause", "--rate", "2MiB").assertSuccess();
+
+        LocalCluster.killNodes(cluster.findReplicaServers("/closed", 0).subList(0, 1));
+        waitUntil("repair waits for the operator", () -> {
+            runAdmin("declare-dead").assertSuccess();
+            return runAdmin("status", "--json").parseJson().path("repair_waits_for").asText().equals("pause");
+        });
+        assertThat(runAdmin("status").getText()).contains("2097152", "leasefs admin repair --resume");
+
+        runAdmin("repair", "--resume", "--default-rate").assertSuccess();
+        runAdmin("wait-until-safe").assertSuccess();
+        assertThat(runAdmin("status").getText()).doesNotContain("2097152", "--resume");
+    }
+
+    @Test
     void acceptsDataLossOfFileThatIsStuckInRecovery() throws Exception {
         cluster = TestCluster.startCluster(
                 ClusterSettings.DEFAULT.withMetadataServerCount(1).withChunkServerCount(3));
