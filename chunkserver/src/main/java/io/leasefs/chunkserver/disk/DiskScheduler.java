@@ -1,14 +1,11 @@
 package io.leasefs.chunkserver.disk;
 
-import io.leasefs.protocol.wire.ReadRequest.ReadPurpose;
 import io.leasefs.protocol.disk.AttachedDisk;
 import io.leasefs.protocol.disk.Disk;
+import io.leasefs.protocol.wire.ReadRequest.ReadPurpose;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.Queue;
-import java.util.SequencedMap;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 

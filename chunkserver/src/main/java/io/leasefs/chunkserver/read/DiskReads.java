@@ -1,7 +1,6 @@
 package io.leasefs.chunkserver.read;
 
 import io.leasefs.chunkserver.disk.DiskTasks;
-import io.leasefs.protocol.wire.ReadRequest.ReadPurpose;
 import io.leasefs.chunkserver.store.StoredReplica;
 import io.leasefs.chunkserver.volume.Volume;
 import io.leasefs.protocol.Packets;
@@ -10,6 +9,7 @@ import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.ReadRequest;
+import io.leasefs.protocol.wire.ReadRequest.ReadPurpose;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.time.Duration;
@@ -167,7 +167,8 @@ final class DiskReads {
         Read first = reads.getFirst();
         ByteBuf packets;
         try {
-            packets = flow.replica().readPackets(first.offset(), (int) (reads.getLast().getEndOffset() - first.offset()));
+            packets = flow.replica()
+                    .readPackets(first.offset(), (int) (reads.getLast().getEndOffset() - first.offset()));
         } catch (IOException e) {
             first.loop().execute(() -> first.result().completeExceptionally(e));
             reads.subList(1, reads.size()).forEach(read -> queueRead(volume, flow, read));

@@ -11,17 +11,12 @@ import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.PacketHeader;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.PipelineIds;
-import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
-import io.leasefs.protocol.read.ReadListener;
-import io.leasefs.protocol.read.VerifiedPackets;
 import io.leasefs.protocol.wire.CopyReplica;
 import io.leasefs.protocol.wire.CopyResult;
-import io.leasefs.protocol.wire.CopySource;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.Progress;
-import io.leasefs.protocol.wire.ReadRequest;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.Objects;
@@ -71,7 +66,8 @@ final class CopyJob implements AppendListener {
             failCopy(e.getFailure());
             return;
         }
-        reader = new CopySourceReader(copier, command, copier.getRateLimiter(volume), this::continueCopy, this::failCopy);
+        reader = new CopySourceReader(
+                copier, command, copier.getRateLimiter(volume), this::continueCopy, this::failCopy);
         continueCopy();
     }
 
@@ -129,12 +125,15 @@ final class CopyJob implements AppendListener {
             endIndex += Packets.getPacketLength(buffer, endIndex);
         }
         if (endIndex == startIndex) {
-            getReader().rejectPackets(nextOffset, LeaseFsException.createFailure(
-                    ErrorCode.CHECKSUM_MISMATCH,
-                    "no packet of chunk %s and epoch %d starts at offset %d",
-                    chunkId,
-                    packetEpoch,
-                    nextOffset));
+            getReader()
+                    .rejectPackets(
+                            nextOffset,
+                            LeaseFsException.createFailure(
+                                    ErrorCode.CHECKSUM_MISMATCH,
+                                    "no packet of chunk %s and epoch %d starts at offset %d",
+                                    chunkId,
+                                    packetEpoch,
+                                    nextOffset));
             return;
         }
         getReader().acceptPackets();
@@ -158,7 +157,8 @@ final class CopyJob implements AppendListener {
                     && nextOffset == extent.getFlushPoint()
                     && copiedPackets.getProgress().getFlushPoint() < nextOffset;
             if (!lacksFlushPacket && nextOffset < extent.getEndOffset()) {
-                long writtenOffset = Math.max(extent.getStartOffset(), getWrittenProgress().getEndOffset());
+                long writtenOffset =
+                        Math.max(extent.getStartOffset(), getWrittenProgress().getEndOffset());
                 getReader().readAhead(writtenOffset + WINDOW_BYTES);
                 ByteBuf packets = getReader().findPackets(nextOffset);
                 if (packets == null) {

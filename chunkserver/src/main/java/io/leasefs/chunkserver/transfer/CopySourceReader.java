@@ -54,7 +54,8 @@ final class CopySourceReader {
 
     /** Requests the next batch once the rate allows, if it ends at or before {@code limitOffset}. */
     void readAhead(long limitOffset) {
-        long endOffset = requestedEndOffset + Math.min(BATCH_BYTES, command.getExtent().getEndOffset() - requestedEndOffset);
+        long endOffset =
+                requestedEndOffset + Math.min(BATCH_BYTES, command.getExtent().getEndOffset() - requestedEndOffset);
         if (isClosed || isAwaitingLimiter || endOffset == requestedEndOffset || endOffset > limitOffset) {
             return;
         }
@@ -112,7 +113,8 @@ final class CopySourceReader {
         if (reads.element().sourceIndex == sourceIndex) {
             if (++failedSourceCount == command.getSourcesCount()) {
                 onExhaustion.accept(failure.toBuilder()
-                        .setSuspectStorageId(command.getSources(sourceIndex).getEndpoint().getStorageId())
+                        .setSuspectStorageId(
+                                command.getSources(sourceIndex).getEndpoint().getStorageId())
                         .build());
                 return;
             }

@@ -1,9 +1,9 @@
 package io.leasefs.chunkserver.disk;
 
-import io.leasefs.protocol.wire.ReadRequest.ReadPurpose;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.protocol.disk.AttachedDisk;
+import io.leasefs.protocol.wire.ReadRequest.ReadPurpose;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,7 +69,9 @@ final class DiskSchedulerTest {
         finishAllTasks();
 
         assertThat(finishedNames)
-                .startsWith("client", "urgent", "client", "urgent", "client", "urgent", "client", "copy", "client", "urgent")
+                .startsWith(
+                        "client", "urgent", "client", "urgent", "client", "urgent", "client", "copy", "client",
+                        "urgent")
                 .hasSize(120);
     }
 

@@ -29,6 +29,7 @@ final class FeedEditor implements StateListener {
 
     private final FeedTable feeds;
     private final Namespace namespace;
+    private final PathEditor pathEditor;
     private final FileEditor fileEditor;
     private final IdAllocator idAllocator;
     private final FeedSources sources;
@@ -51,6 +52,7 @@ final class FeedEditor implements StateListener {
             TokenTable tokens) {
         this.feeds = feeds;
         this.namespace = namespace;
+        pathEditor = new PathEditor(namespace);
         this.fileEditor = fileEditor;
         this.idAllocator = idAllocator;
         this.sessions = sessions;
@@ -70,7 +72,7 @@ final class FeedEditor implements StateListener {
         emptyFileId = 0;
         if (file != null) {
             try {
-                namespace.deletePath(FilePath.parse(namespace.describeInode(file)), false, null, timeMillis);
+                pathEditor.deletePath(FilePath.parse(namespace.describeInode(file)), false, null, timeMillis);
             } catch (LeaseFsException _) {
                 // A file that cannot be deleted by its path remains, empty.
             }

@@ -38,6 +38,7 @@ public final class FileEditor {
     private static final String UNPUBLISHED_DIRECTORY_PREFIX = "/unpublished-";
 
     private final Namespace namespace;
+    private final PathEditor pathEditor;
     private final IdAllocator idAllocator;
     private final SessionTable sessions;
     private final GrowingFiles growingFiles;
@@ -46,6 +47,7 @@ public final class FileEditor {
         this.growingFiles = growingFiles;
         this.sessions = sessions;
         this.namespace = namespace;
+        pathEditor = new PathEditor(namespace);
         this.idAllocator = idAllocator;
     }
 
@@ -67,7 +69,7 @@ public final class FileEditor {
                 && request.getResumable()
                 && !request.getPublishOnClose()
                 && !request.hasPrecondition()) {
-            namespace.removeEmptyUpload(
+            pathEditor.removeEmptyUpload(
                     FilePath.parse(request.getPath()), sessions.getOwnerTokenHash(sessionId), timeMillis);
         }
         Namespace.Target target = namespace.findFileTarget(request);

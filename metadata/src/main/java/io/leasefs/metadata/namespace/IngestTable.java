@@ -40,11 +40,13 @@ public final class IngestTable {
 
     private final NavigableMap<String, IngestFeed> feedsByDirectory = new TreeMap<>();
     private final Namespace namespace;
+    private final PathEditor pathEditor;
     private Listener listener = Listener.NONE;
     private long chargedBytes;
 
     IngestTable(Namespace namespace, List<IngestFeed> feeds) {
         this.namespace = namespace;
+        pathEditor = new PathEditor(namespace);
         feeds.forEach(feed -> replaceFeed(feed.getDefinition().getDirectory(), feed));
     }
 
@@ -120,7 +122,7 @@ public final class IngestTable {
         }
         for (String directory : changedFeeds.keySet()) {
             if (findFeed(directory) == null) {
-                namespace.makeDirectory(FilePath.parse(directory), true, timeMillis);
+                pathEditor.makeDirectory(FilePath.parse(directory), true, timeMillis);
             }
         }
         changedFeeds.forEach((directory, feed) -> replaceFeed(directory, operation == Operation.REMOVE ? null : feed));

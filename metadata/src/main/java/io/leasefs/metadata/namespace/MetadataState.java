@@ -3,14 +3,12 @@ package io.leasefs.metadata.namespace;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
-import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.IdCounters;
 import io.leasefs.metadata.wire.ImageHeader;
 import io.leasefs.metadata.wire.LogEntry;
 import io.leasefs.metadata.wire.LossCheck;
 import io.leasefs.metadata.wire.Maintenance;
-import io.leasefs.metadata.wire.ServerLossChecks;
 import io.leasefs.protocol.ClusterVersions;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.LeaseFsException;
@@ -48,6 +46,7 @@ public final class MetadataState {
     private final GrowingFiles growingFiles;
     private final IdAllocator idAllocator;
     private final Namespace namespace;
+    private final PathEditor pathEditor;
     private final FileEditor fileEditor;
     private final SalvagedRanges salvagedRanges;
     private final SalvageEditor salvageEditor;
@@ -61,17 +60,18 @@ public final class MetadataState {
     private final UnregisteredServerTable unregisteredServers;
     private long appliedIndex;
     private int clusterVersion;
-    private Maintenance maintenance;
+    private final MaintenanceState maintenance;
     private List<HoldRecord> holdsToLoad;
 
     /** Starts to load an image. {@link #linkBlock}, {@link #loadBlock} and {@link #finishLoading} complete the state. */
     public MetadataState(ImageHeader header) {
-        var broadcaster = new Broadcaster(listeners);
+        var broadcaster = new StateBroadcaster(listeners);
         appliedIndex = header.getAppliedIndex();
         clusterVersion = header.getClusterVersion();
-        maintenance = header.getMaintenance();
         idAllocator = new IdAllocator(header.getIdCounters());
+        maintenance = new MaintenanceState(idAllocator, header.getMaintenance());
         namespace = new Namespace(idAllocator, broadcaster, this::getTrashEditor);
+        pathEditor = new PathEditor(namespace);
         namespace.raiseLogFormatVersion(LogFormat.getVersion(header));
         namespace.advanceExpiryClock(header.getExpiryClockMillis());
         namespace.advanceChangeClock(header.getChangeClockMillis());
@@ -135,7 +135,7 @@ public final class MetadataState {
     }
 
     public StateSnapshot takeSnapshot() {
-        return takeSnapshot(maintenance);
+        return takeSnapshot(getMaintenance());
     }
 
     /** Returns a snapshot that, once it is loaded, is not served before the generation has been raised. */
@@ -264,7 +264,7 @@ public final class MetadataState {
     }
 
     public Maintenance getMaintenance() {
-        return maintenance;
+        return maintenance.getRecord();
     }
 
     public IdAllocator getIdAllocator() {
@@ -276,13 +276,13 @@ public final class MetadataState {
         return namespace.findInode(fileId) == null
                 && idAllocator.isInodeIdIssued(fileId)
                 && !idAllocator.isInodeIdReissued(fileId)
-                && !(maintenance.hasLossCheck()
-                        && fileId >= maintenance.getLossCheck().getStartInodeId());
+                && !(getMaintenance().hasLossCheck()
+                        && fileId >= getMaintenance().getLossCheck().getStartInodeId());
     }
 
     /** Returns whether only a lost part of the log can have placed a replica of {@code fileId} on {@code storageId}. */
     public boolean isBeyondServerLossCheck(long storageId, long fileId) {
-        for (LossCheck check : maintenance.getServerLossChecksList()) {
+        for (LossCheck check : getMaintenance().getServerLossChecksList()) {
             if (check.getStorageId() == storageId) {
                 return fileId >= check.getStartInodeId();
             }
@@ -386,27 +386,19 @@ public final class MetadataState {
             case DECLARE_DEAD_STORAGE_ID -> chunkServers.declareServerDead(edit.getDeclareDeadStorageId());
             case REMOVE_STORAGE_ID -> chunkServers.removeServer(edit.getRemoveStorageId());
             case RAISE_GENERATION -> raiseGeneration(edit.getRaiseGeneration(), timeMillis);
-            case REBALANCE_BYTES_PER_SECOND ->
-                maintenance = maintenance.toBuilder()
-                        .setRebalanceBytesPerSecond(edit.getRebalanceBytesPerSecond())
-                        .build();
-            case CONTROL_REPAIR ->
-                maintenance = maintenance.toBuilder()
-                        .mergeRepairControl(edit.getControlRepair())
-                        .build();
+            case REBALANCE_BYTES_PER_SECOND -> maintenance.setRebalanceRate(edit.getRebalanceBytesPerSecond());
+            case CONTROL_REPAIR -> maintenance.controlRepair(edit.getControlRepair());
             case RAISE_CLUSTER_VERSION -> clusterVersion = Math.max(clusterVersion, edit.getRaiseClusterVersion());
-            case RECORD_LOSS_GENERATION -> recordLoss(edit.getRecordLossGeneration());
-            case RESUME_EXPIRY ->
-                maintenance = maintenance.toBuilder().clearIsExpirySuspended().build();
-            case RESUME_TOKENS ->
-                maintenance = maintenance.toBuilder().clearAreTokensSuspended().build();
-            case SET_LOSS_CHECK -> setLossCheck(edit.getSetLossCheck());
-            case SET_SERVER_LOSS_CHECKS -> setServerLossChecks(edit.getSetServerLossChecks());
+            case RECORD_LOSS_GENERATION -> maintenance.recordLoss(edit.getRecordLossGeneration());
+            case RESUME_EXPIRY -> maintenance.resumeExpiry();
+            case RESUME_TOKENS -> maintenance.resumeTokens();
+            case SET_LOSS_CHECK -> maintenance.setLossCheck(edit.getSetLossCheck());
+            case SET_SERVER_LOSS_CHECKS -> maintenance.setServerLossChecks(edit.getSetServerLossChecks());
             case CREATE_SALVAGED_FILE -> salvageEditor.createFile(edit.getCreateSalvagedFile(), timeMillis);
             case RESERVE_SALVAGE_CHUNKS -> salvageEditor.reserveChunks(edit.getReserveSalvageChunks());
             case ACCEPT_SALVAGE_LOSS -> salvageEditor.acceptLoss(edit.getAcceptSalvageLoss());
             case FINISH_SALVAGE -> salvageEditor.finishSalvage(edit.getFinishSalvage(), timeMillis);
-            case SET_SURVEYED_GENERATION -> setSurveyedGeneration(edit.getSetSurveyedGeneration());
+            case SET_SURVEYED_GENERATION -> maintenance.setSurveyedGeneration(edit.getSetSurveyedGeneration());
             case CLEAR_SALVAGED_RANGES_GENERATION -> clearSalvagedRanges(edit.getClearSalvagedRangesGeneration());
             case ASSIGN_FEED -> ingestTable.assignFeed(edit.getAssignFeed());
             case SKIP_CHUNKS -> fileEditor.skipChunks(edit.getSkipChunks());
@@ -480,12 +472,12 @@ public final class MetadataState {
             }
             case DECLARE_UPLOAD_LENGTH -> uploadEditor.declareLength(sessionId, request.getDeclareUploadLength());
             case MAKE_DIRECTORY ->
-                namespace.makeDirectory(
+                pathEditor.makeDirectory(
                         FilePath.parse(request.getMakeDirectory().getPath()),
                         request.getMakeDirectory().getCreateParents(),
                         timeMillis);
             case RENAME ->
-                namespace.renamePath(
+                pathEditor.renamePath(
                         FilePath.parse(request.getRename().getSourcePath()),
                         FilePath.parse(request.getRename().getTargetPath()),
                         request.getRename().getOverwrite(),
@@ -501,7 +493,7 @@ public final class MetadataState {
             case SET_HOLD -> namespace.getHolds().setHold(request.getSetHold(), getOwnerName(sessionId), timeMillis);
             case SET_MODIFICATION_TIME -> {
                 FilePath path = FilePath.parse(request.getSetModificationTime().getPath());
-                namespace.setModificationTime(
+                pathEditor.setModificationTime(
                         path, request.getSetModificationTime().getTimeMillis(), timeMillis);
                 growingFiles.removeFile(namespace.resolvePath(path).id());
             }
@@ -520,7 +512,7 @@ public final class MetadataState {
         if (request.hasPrecondition()) {
             Namespace.checkPrecondition(path, namespace.resolvePath(path), request.getPrecondition());
         }
-        namespace.deletePath(
+        pathEditor.deletePath(
                 path, request.getRecursive(), request.getPermanent() ? null : DeletionCause.DELETED, timeMillis);
     }
 
@@ -535,42 +527,9 @@ public final class MetadataState {
         }
     }
 
-    /** A record that arrives after the loss was accepted has no effect. */
-    private void recordLoss(int nextGeneration) {
-        if (nextGeneration > Math.max(idAllocator.getGeneration(), maintenance.getGenerationAfterLoss())) {
-            maintenance = maintenance.toBuilder()
-                    .setGenerationAfterLoss(nextGeneration)
-                    .build();
-        }
-    }
-
-    private void setSurveyedGeneration(int generation) {
-        if (generation == idAllocator.getGeneration()) {
-            maintenance =
-                    maintenance.toBuilder().setSurveyedGeneration(generation).build();
-        }
-    }
-
     private void clearSalvagedRanges(int generation) {
         if (generation == idAllocator.getGeneration()) {
             salvagedRanges.clearRanges();
-        }
-    }
-
-    private void setLossCheck(LossCheck check) {
-        if (check.getGeneration() == idAllocator.getGeneration()) {
-            Maintenance.Builder builder = maintenance.toBuilder();
-            maintenance =
-                    (check.getStartInodeId() == 0 ? builder.clearLossCheck() : builder.setLossCheck(check)).build();
-        }
-    }
-
-    private void setServerLossChecks(ServerLossChecks checks) {
-        if (checks.getGeneration() == idAllocator.getGeneration()) {
-            maintenance = maintenance.toBuilder()
-                    .clearServerLossChecks()
-                    .addAllServerLossChecks(checks.getChecksList())
-                    .build();
         }
     }
 
@@ -580,16 +539,11 @@ public final class MetadataState {
             return;
         }
         namespace.markAllPathsChanged(timeMillis);
-        long firstReissuedId =
-                maintenance.hasLossCheck() ? maintenance.getLossCheck().getStartInodeId() : inodeIdLimit;
-        for (LossCheck check : maintenance.getServerLossChecksList()) {
-            firstReissuedId = Math.min(firstReissuedId, check.getStartInodeId());
-        }
-        idAllocator.addReissuedInodeIds(firstReissuedId, inodeIdLimit);
+        idAllocator.addReissuedInodeIds(maintenance.findFirstReissuedId(inodeIdLimit), inodeIdLimit);
         if (getLogFormatVersion() >= LogFormat.VERSION_7) {
             unregisteredServers.resetLimits();
         }
-        maintenance = createMaintenanceAfterLoss().build();
+        maintenance.setRecord(createMaintenanceAfterLoss().build());
         for (long fileId : openFiles.listFileIds(Lease.NO_SESSION_ID)) {
             fileEditor.restartRecovery(fileId, timeMillis);
         }
@@ -615,28 +569,5 @@ public final class MetadataState {
 
     private static MetadataResponse createResponse(LeaseFsException error) {
         return MetadataResponse.newBuilder().setFailure(error.getFailure()).build();
-    }
-
-    private record Broadcaster(List<StateListener> listeners) implements StateListener {
-        @Override
-        public void onFileChanged(@Nullable FileInode before, @Nullable FileInode after) {
-            for (StateListener listener : listeners) {
-                listener.onFileChanged(before, after);
-            }
-        }
-
-        @Override
-        public void onTreeRemoved(Inode root) {
-            for (StateListener listener : listeners) {
-                listener.onTreeRemoved(root);
-            }
-        }
-
-        @Override
-        public void onServerChanged(@Nullable ChunkServerRecord before, @Nullable ChunkServerRecord after) {
-            for (StateListener listener : listeners) {
-                listener.onServerChanged(before, after);
-            }
-        }
     }
 }

@@ -1,8 +1,6 @@
 package io.leasefs.metadata.namespace;
 
 import static io.leasefs.protocol.wire.ErrorCode.ALREADY_EXISTS;
-import static io.leasefs.protocol.wire.ErrorCode.DIRECTORY_NOT_EMPTY;
-import static io.leasefs.protocol.wire.ErrorCode.INVALID_ARGUMENT;
 import static io.leasefs.protocol.wire.ErrorCode.IS_DIRECTORY;
 import static io.leasefs.protocol.wire.ErrorCode.NOT_DIRECTORY;
 import static io.leasefs.protocol.wire.ErrorCode.NOT_FOUND;
@@ -12,7 +10,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Iterators;
 import com.google.common.primitives.Longs;
-import com.google.protobuf.ByteString;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.CreateFile;
@@ -20,7 +17,6 @@ import io.leasefs.protocol.wire.DeletionCause;
 import io.leasefs.protocol.wire.Precondition;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongIterator;
-import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
@@ -33,12 +29,6 @@ import org.jspecify.annotations.Nullable;
  * proportion to its path: a recursive delete only detaches the tree, which {@link #reclaimInodes} removes in steps.
  */
 public final class Namespace {
-    /** A delete reclaims this many inodes at once, so that a small tree needs no further edit. */
-    private static final int INLINE_RECLAIM_COUNT = 64;
-
-    private static final long MAX_MODIFICATION_TIME_MILLIS =
-            Instant.parse("9999-12-31T23:59:59Z").toEpochMilli();
-
     private final InodeTable inodes = new InodeTable();
     private final LongAVLTreeSet detachedDirectoryIds = new LongAVLTreeSet();
     private final LongAVLTreeSet policyDirectoryIds = new LongAVLTreeSet();
@@ -264,15 +254,6 @@ public final class Namespace {
         return inodes.takeSnapshot();
     }
 
-    void makeDirectory(FilePath path, boolean createParents, long timeMillis) throws LeaseFsException {
-        Inode existing = findTarget(path, createParents).inode();
-        if (existing == null) {
-            createDirectories(path, timeMillis);
-        } else if (!createParents || existing instanceof FileInode) {
-            throw createAlreadyExists(path);
-        }
-    }
-
     /** Checks that a file can be created at the path of {@code request}, and records a refusal because of another file. */
     Target findFileTarget(CreateFile request) throws LeaseFsException {
         Target target = findTarget(FilePath.parse(request.getPath()), request.getCreateParents());
@@ -342,23 +323,9 @@ public final class Namespace {
         linkFile(file, new Target(target.path(), target.parentId(), null), timeMillis);
     }
 
-    /**
-     * Frees {@code path} if it has a suspended upload of {@code ownerTokenHash} without a byte. A client whose creation got no
-     * response does not know that upload's id, and repeats the creation.
-     */
-    void removeEmptyUpload(FilePath path, ByteString ownerTokenHash, long timeMillis) throws LeaseFsException {
-        if (findTarget(path, true).inode() instanceof FileInode file
-                && !file.isOpen()
-                && file.flushPoint() == 0
-                && file.upload() != null
-                && !file.upload().getIsComplete()
-                && file.upload().getOwnerTokenHash().equals(ownerTokenHash)
-                && !holds.isHeld(file)) {
-            // A lost part of the log may have appended to the file, and a removal would delete those replicas.
-            FileInode endedFile = file.withUpload(null);
-            putFile(endedFile);
-            moveToTrash(endedFile, path.toString(), DeletionCause.INCOMPLETE, timeMillis);
-        }
+    /** Stores an inode whose change no listener follows, such as a new name. */
+    void putInode(Inode inode) {
+        inodes.putInode(inode);
     }
 
     /** Stores a new file, or a new state of a file. */
@@ -376,75 +343,6 @@ public final class Namespace {
         fileCount--;
         inodes.removeInode(file.id());
         listener.onFileChanged(file, null);
-    }
-
-    void renamePath(FilePath sourcePath, FilePath targetPath, boolean overwrite, long timeMillis)
-            throws LeaseFsException {
-        Inode source = resolvePath(sourcePath);
-        if (sourcePath.equals(targetPath)) {
-            return;
-        }
-        if (source instanceof DirectoryInode && targetPath.startsWith(sourcePath)) {
-            throw LeaseFsException.create(INVALID_ARGUMENT, "cannot move %s into itself, %s", sourcePath, targetPath);
-        }
-        holds.checkNotHeld(source);
-        Target target = findTarget(targetPath, false);
-        if (target.inode() != null) {
-            if (!overwrite) {
-                throw createAlreadyExists(targetPath);
-            }
-            if (source instanceof FileInode && target.inode() instanceof DirectoryInode) {
-                throw LeaseFsException.create(IS_DIRECTORY, "%s is a directory", targetPath);
-            }
-            if (source instanceof DirectoryInode && target.inode() instanceof FileInode) {
-                throw LeaseFsException.create(NOT_DIRECTORY, "%s is not a directory", targetPath);
-            }
-            deletePath(targetPath, false, DeletionCause.OVERWRITTEN, timeMillis);
-        }
-        long parentId = target.parentId();
-        removeChild(source, timeMillis);
-        addChild(parentId, targetPath.getName(), source.id(), timeMillis);
-        inodes.putInode(markChanged(source.withLink(parentId, targetPath.getName()), timeMillis));
-    }
-
-    /** Moves a file or tree to the trash. It is discarded instead if {@code cause} is null or it holds nothing. */
-    void deletePath(FilePath path, boolean recursive, @Nullable DeletionCause cause, long timeMillis)
-            throws LeaseFsException {
-        Inode inode = resolvePath(path);
-        if (!recursive
-                && inode instanceof DirectoryInode directory
-                && !directory.childIds().isEmpty()) {
-            throw LeaseFsException.create(DIRECTORY_NOT_EMPTY, "directory %s is not empty", path);
-        }
-        if (path.isRoot()) {
-            throw LeaseFsException.create(INVALID_ARGUMENT, "the root directory cannot be deleted");
-        }
-        holds.checkNotHeld(inode);
-        if (cause != null
-                && !(inode instanceof DirectoryInode directory
-                        && directory.childIds().isEmpty())) {
-            moveToTrash(inode, path.toString(), cause, timeMillis);
-            return;
-        }
-        reportRemoval(inode);
-        removeChild(inode, timeMillis);
-        discardInode(inode);
-        reclaimInodes(INLINE_RECLAIM_COUNT);
-    }
-
-    void setModificationTime(FilePath path, long timeMillis, long editTimeMillis) throws LeaseFsException {
-        if (timeMillis < 0 || timeMillis > MAX_MODIFICATION_TIME_MILLIS) {
-            throw LeaseFsException.create(
-                    INVALID_ARGUMENT, "time_millis %d is not within the years 1970 to 9999", timeMillis);
-        }
-        Inode inode = resolvePath(path);
-        holds.checkNotHeld(inode);
-        if (inode instanceof FileInode file) {
-            putFile(markChanged(file, editTimeMillis)
-                    .withContent(timeMillis, file.flushPoint(), file.extents(), file.lease()));
-        } else {
-            inodes.putInode(((DirectoryInode) inode).withModificationTime(timeMillis));
-        }
     }
 
     void reportRemoval(Inode root) {
@@ -532,7 +430,7 @@ public final class Namespace {
         }
     }
 
-    private Target findTarget(FilePath path, boolean mayLackParents) throws LeaseFsException {
+    Target findTarget(FilePath path, boolean mayLackParents) throws LeaseFsException {
         long parentId = Inode.NO_PARENT_ID;
         Inode inode = getInode(Inode.ROOT_ID);
         int nameCount = path.names().size();
@@ -560,7 +458,7 @@ public final class Namespace {
     }
 
     /** Creates the missing directories of a path that has no file among its components, and returns the last id. */
-    private long createDirectories(FilePath path, long timeMillis) {
+    long createDirectories(FilePath path, long timeMillis) {
         long directoryId = Inode.ROOT_ID;
         for (String name : path.names()) {
             long childId = getDirectory(directoryId).childIds().findId(name);
@@ -574,13 +472,13 @@ public final class Namespace {
         return directoryId;
     }
 
-    private FileInode markChanged(FileInode file, long timeMillis) {
+    FileInode markChanged(FileInode file, long timeMillis) {
         return logFormatVersion < LogFormat.VERSION_7
                 ? file
                 : file.withChangeTime(Longs.max(file.changeTimeMillis(), timeMillis, changeClockMillis));
     }
 
-    private Inode markChanged(Inode inode, long timeMillis) {
+    Inode markChanged(Inode inode, long timeMillis) {
         if (inode instanceof FileInode file) {
             return markChanged(file, timeMillis);
         }
@@ -590,12 +488,12 @@ public final class Namespace {
                 : directory.withChangeTime(Longs.max(directory.changeTimeMillis(), timeMillis, changeClockMillis));
     }
 
-    private void addChild(long parentId, String name, long childId, long timeMillis) {
+    void addChild(long parentId, String name, long childId, long timeMillis) {
         touchDirectory(parentId, timeMillis).childIds().putChild(name, childId);
         policyCounts.onChildAdded(parentId, childId);
     }
 
-    private void removeChild(Inode child, long timeMillis) {
+    void removeChild(Inode child, long timeMillis) {
         touchDirectory(child.parentId(), timeMillis).childIds().removeChild(child.name());
         policyCounts.onChildRemoved(child.parentId(), child.id());
     }
@@ -621,7 +519,7 @@ public final class Namespace {
         return path.getPrefix(path.names().size() - 1);
     }
 
-    private static LeaseFsException createAlreadyExists(FilePath path) {
+    static LeaseFsException createAlreadyExists(FilePath path) {
         return LeaseFsException.create(ALREADY_EXISTS, "%s already exists", path);
     }
 }

@@ -139,7 +139,7 @@ final class UploadEditor {
         return file;
     }
 
-    /** Returns whether {@code file} is as {@link Namespace#removeEmptyUpload} leaves it. */
+    /** Returns whether {@code file} is as {@link PathEditor#removeEmptyUpload} leaves it. */
     private boolean isReplacedEmptyUpload(FileInode file) {
         return namespace.getLogFormatVersion() >= LogFormat.VERSION_7
                 && file.parentId() == Inode.TRASH_PARENT_ID

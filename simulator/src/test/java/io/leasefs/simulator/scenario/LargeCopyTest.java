@@ -1,14 +1,13 @@
 package io.leasefs.simulator.scenario;
 
-import io.leasefs.protocol.wire.ReportMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.ReadRequest;
+import io.leasefs.protocol.wire.ReportMessage;
 import io.leasefs.testkit.Envelope;
-import io.leasefs.testkit.MessageRule;
 import io.leasefs.testkit.servers.ClusterOptions;
 import io.leasefs.testkit.servers.SimulatedChunkServer;
 import java.io.IOException;
@@ -67,13 +66,19 @@ class LargeCopyTest extends ScenarioFixture {
         declareServerDead();
         fault.run();
         waitForElement(results);
-        assertThat(((ReportMessage) results.getFirst().message()).getCopyResult().hasFailure()).isFalse();
+        assertThat(((ReportMessage) results.getFirst().message())
+                        .getCopyResult()
+                        .hasFailure())
+                .isFalse();
     }
 
     private void destroyOneHolder() throws IOException {
         startCluster(ClusterOptions.DEFAULT.withSettings(
                 new MetadataSettings(
-                        8 * MEBIBYTE, SETTINGS.leaseTimeout(), SETTINGS.deadServerTimeout(), SETTINGS.partitionHoldTimeout()),
+                        8 * MEBIBYTE,
+                        SETTINGS.leaseTimeout(),
+                        SETTINGS.deadServerTimeout(),
+                        SETTINGS.partitionHoldTimeout()),
                 ClusterOptions.DEFAULT.chunkServerSettings()));
         recording = writeFile(PATH, FILE_BYTES);
         assertThat(recording.getFile().extents().getCount()).isOne();

@@ -115,7 +115,11 @@ class AdminCommandTest {
         LocalCluster.killNodes(cluster.findReplicaServers("/closed", 0).subList(0, 1));
         waitUntil("repair waits for the operator", () -> {
             runAdmin("declare-dead").assertSuccess();
-            return runAdmin("status", "--json").parseJson().path("repair_waits_for").asText().equals("pause");
+            return runAdmin("status", "--json")
+                    .parseJson()
+                    .path("repair_waits_for")
+                    .asText()
+                    .equals("pause");
         });
         assertThat(runAdmin("status").getText()).contains("2097152", "leasefs admin repair --resume");
 
