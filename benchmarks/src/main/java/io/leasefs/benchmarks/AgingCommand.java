@@ -3,7 +3,6 @@ package io.leasefs.benchmarks;
 import io.leasefs.benchmarks.aging.AgingBenchmark;
 import io.leasefs.benchmarks.aging.DeletionPattern;
 import io.leasefs.benchmarks.measurement.Report;
-import io.leasefs.chunkserver.store.CompactionMode;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -37,9 +36,6 @@ final class AgingCommand extends ReportCommand {
             description = "How often the feeds write the disk's capacity. Default: ${DEFAULT-VALUE}.")
     int fillCount = 7;
 
-    @Option(names = "--compaction", paramLabel = "MODE", description = "lazy or eager. Default: lazy.")
-    CompactionMode compactionMode = CompactionMode.LAZY;
-
     @Option(names = "--scrub", description = "Also scrub, at the pace that a disk of 24 TB needs.")
     boolean isScrubbing;
 
@@ -48,8 +44,7 @@ final class AgingCommand extends ReportCommand {
 
     @Override
     Report runBenchmark() throws IOException {
-        return new AgingBenchmark(
-                        pattern, liveFraction, capacityBytes, chunkBytes, fillCount, compactionMode, isScrubbing, seed)
+        return new AgingBenchmark(pattern, liveFraction, capacityBytes, chunkBytes, fillCount, isScrubbing, seed)
                 .runBenchmark();
     }
 }

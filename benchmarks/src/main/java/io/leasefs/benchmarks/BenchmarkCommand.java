@@ -12,7 +12,6 @@ import io.leasefs.benchmarks.store.FeedStore;
 import io.leasefs.benchmarks.store.GatewayStore;
 import io.leasefs.benchmarks.store.HadoopStore;
 import io.leasefs.benchmarks.store.LeaseFsStore;
-import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.cli.cluster.ClusterSettings;
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.common.ShellCommand;
@@ -89,12 +88,6 @@ abstract class BenchmarkCommand extends ReportCommand {
     @Option(names = "--chunk-size", paramLabel = "SIZE", description = "For a temporary cluster. Default: 8MiB.")
     Long chunkSizeBytes = 8L << 20;
 
-    @Option(
-            names = "--store",
-            paramLabel = "log|file",
-            description = "For a temporary cluster. Default: ${DEFAULT-VALUE}.")
-    StoreType storeType = StoreType.DEFAULT;
-
     /** The cluster under test while {@link #measureStore} runs, if it is local. */
     @Nullable
     LocalCluster localCluster;
@@ -149,8 +142,7 @@ abstract class BenchmarkCommand extends ReportCommand {
         return ClusterSettings.DEFAULT
                 .withChunkServerCount(chunkServerCount)
                 .withChunkSizeBytes(chunkSizeBytes)
-                .withTls(hasTls)
-                .withStoreType(storeType);
+                .withTls(hasTls);
     }
 
     static LocalCluster startTemporaryCluster(Path parentDirectory, ClusterSettings settings) throws IOException {

@@ -12,7 +12,6 @@ import io.leasefs.chunkserver.replica.ReplicaManager;
 import io.leasefs.chunkserver.replica.ReplicaTable;
 import io.leasefs.chunkserver.report.CommandProcessor;
 import io.leasefs.chunkserver.report.ReportService;
-import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.chunkserver.store.StoredReplica;
 import io.leasefs.chunkserver.transfer.ReplicaCopier;
 import io.leasefs.chunkserver.transfer.Scrubber;
@@ -97,9 +96,7 @@ public final class ChunkServer {
                         loop,
                         allocator,
                         new JournalDirectory(disks, journalDisks, settings.journalBytes()),
-                        MAX_OPEN_REPLICA_FILES / disks.size(),
-                        settings.maxSegmentBytes(),
-                        settings.compactionMode()));
+                        MAX_OPEN_REPLICA_FILES / disks.size()));
     }
 
     /**
@@ -108,9 +105,8 @@ public final class ChunkServer {
      *
      * @throws IOException if a disk belongs to another cluster or server, or no disk is usable
      */
-    public static void formatStorage(String clusterId, List<Disk> disks, StoreType storeType, RandomGenerator random)
-            throws IOException {
-        StorageFormatter.formatDisks(clusterId, disks, storeType, random);
+    public static void formatStorage(String clusterId, List<Disk> disks, RandomGenerator random) throws IOException {
+        StorageFormatter.formatDisks(clusterId, disks, random);
     }
 
     /** Must precede {@link #start}. */

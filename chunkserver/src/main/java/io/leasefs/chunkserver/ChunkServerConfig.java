@@ -1,6 +1,5 @@
 package io.leasefs.chunkserver;
 
-import io.leasefs.chunkserver.store.StoreType;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  * @param failureDomain servers that can fail together, such as those of one rack, share this value
  * @param dataDirectories one per disk; only {@link ChunkServerNode} uses them
  * @param journalDirectory null if each disk holds its own journal
- * @param storeType the layout of a disk that is formatted now; a formatted disk keeps its own
  */
 public record ChunkServerConfig(
         String clusterId,
@@ -22,8 +20,7 @@ public record ChunkServerConfig(
         String failureDomain,
         List<String> metadataAddresses,
         List<Path> dataDirectories,
-        @Nullable Path journalDirectory,
-        StoreType storeType) {
+        @Nullable Path journalDirectory) {
 
     public ChunkServerConfig {
         metadataAddresses = List.copyOf(metadataAddresses);

@@ -86,8 +86,7 @@ public final class ChunkServerNode implements AutoCloseable {
             }
         }
         try (Closer locks = Closer.create()) {
-            ChunkServer.formatStorage(
-                    config.clusterId(), lockDisks(config, locks), config.storeType(), new SecureRandom());
+            ChunkServer.formatStorage(config.clusterId(), lockDisks(config, locks), new SecureRandom());
         }
     }
 

@@ -2,7 +2,6 @@ package io.leasefs.chunkserver;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.leasefs.chunkserver.store.CompactionMode;
 import io.leasefs.chunkserver.store.journal.Journal;
 import java.time.Duration;
 
@@ -13,9 +12,7 @@ import java.time.Duration;
  * @param scrubBytesPerSecond the highest rate at which the scrubber reads from each disk
  * @param copyBytesPerSecond the highest rate at which the server receives copies
  * @param writeBufferBytes the unacknowledged packet bytes above which the server stops reading from writers
- * @param maxSegmentBytes the greatest size at which a shared log starts its next file
  * @param sliceReplicaCount the most replicas in one slice of a full report
- * @param compactionMode when a shared log moves a sealed replica to its own file
  * @param heapBytes the maximum heap size, which bounds the number of replicas
  * @param journalBytes the size of the journals of all disks together, or 0 for the default
  */
@@ -24,9 +21,7 @@ public record ChunkServerSettings(
         long scrubBytesPerSecond,
         long copyBytesPerSecond,
         long writeBufferBytes,
-        long maxSegmentBytes,
         int sliceReplicaCount,
-        CompactionMode compactionMode,
         long heapBytes,
         long journalBytes) {
     /** A sealed replica takes up to 150 bytes. The rest is for start-up and for the garbage collector. */
@@ -34,11 +29,11 @@ public record ChunkServerSettings(
 
     private static final long BASE_HEAP_BYTES = 256 << 20;
 
-    /** The index cache and the buffers of moves. */
+    /** The index caches and the buffer of a migration. */
     private static final long HEAP_BYTES_PER_DISK = 48 << 20;
 
     public static final ChunkServerSettings DEFAULT =
-            new ChunkServerSettings(Duration.ofDays(21), 16 << 20, 64 << 20, 128 << 20, 1 << 30, 16_384);
+            new ChunkServerSettings(Duration.ofDays(21), 16 << 20, 64 << 20, 128 << 20, 16_384);
 
     public ChunkServerSettings {
         checkArgument(
@@ -56,22 +51,19 @@ public record ChunkServerSettings(
                 byteCount);
     }
 
-    /** Has the default compaction mode and the heap size of this process. */
+    /** Has the heap size of this process. */
     public ChunkServerSettings(
             Duration scrubPeriod,
             long scrubBytesPerSecond,
             long copyBytesPerSecond,
             long writeBufferBytes,
-            long maxSegmentBytes,
             int sliceReplicaCount) {
         this(
                 scrubPeriod,
                 scrubBytesPerSecond,
                 copyBytesPerSecond,
                 writeBufferBytes,
-                maxSegmentBytes,
                 sliceReplicaCount,
-                CompactionMode.LAZY,
                 Runtime.getRuntime().maxMemory(),
                 0);
     }
@@ -96,9 +88,7 @@ public record ChunkServerSettings(
                 scrubBytesPerSecond,
                 copyBytesPerSecond,
                 writeBufferBytes,
-                maxSegmentBytes,
                 sliceReplicaCount,
-                compactionMode,
                 heapBytes,
                 journalBytes);
     }
@@ -109,23 +99,13 @@ public record ChunkServerSettings(
                 scrubBytesPerSecond,
                 copyBytesPerSecond,
                 writeBufferBytes,
-                maxSegmentBytes,
                 sliceReplicaCount,
-                compactionMode,
                 heapBytes,
                 byteCount);
     }
 
     public ChunkServerSettings withSliceReplicaCount(int count) {
         return new ChunkServerSettings(
-                scrubPeriod,
-                scrubBytesPerSecond,
-                copyBytesPerSecond,
-                writeBufferBytes,
-                maxSegmentBytes,
-                count,
-                compactionMode,
-                heapBytes,
-                journalBytes);
+                scrubPeriod, scrubBytesPerSecond, copyBytesPerSecond, writeBufferBytes, count, heapBytes, journalBytes);
     }
 }

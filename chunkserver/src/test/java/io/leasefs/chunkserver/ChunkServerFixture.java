@@ -4,7 +4,6 @@ import static io.leasefs.chunkserver.TestPackets.FILE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.chunkserver.ScriptedMetadataServer.ReportStream;
-import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.pipeline.PipelinePool;
@@ -67,14 +66,8 @@ final class ChunkServerFixture {
     private final PipelinePool pipelinePool = new PipelinePool(client.createLoop(), client);
     private final ReadPool readPool = new ReadPool(client.createLoop(), client, Duration.ofSeconds(5));
     private final ChunkServerSettings settings;
-    private final StoreType storeType;
 
     ChunkServerFixture(ChunkServerSettings settings) {
-        this(settings, StoreType.FILE);
-    }
-
-    ChunkServerFixture(ChunkServerSettings settings, StoreType storeType) {
-        this.storeType = storeType;
         this.settings = settings;
         head = new Server("head");
         middle = new Server("middle");
@@ -194,10 +187,7 @@ final class ChunkServerFixture {
         void formatStorage() {
             try {
                 ChunkServer.formatStorage(
-                        "cluster",
-                        disks.stream().map(SimulatedDisk::mountDisk).toList(),
-                        storeType,
-                        scheduler.getRandom());
+                        "cluster", disks.stream().map(SimulatedDisk::mountDisk).toList(), scheduler.getRandom());
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -220,8 +210,7 @@ final class ChunkServerFixture {
                     "rack",
                     List.of(metadataHost.getAddress()),
                     List.of(),
-                    null,
-                    storeType);
+                    null);
             CompletableFuture<Void> started = new ChunkServer(
                             loop,
                             List.of(process.createLoop()),

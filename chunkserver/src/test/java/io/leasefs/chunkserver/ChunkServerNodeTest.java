@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.protocol.credentials.ListenerConfig;
 import io.leasefs.protocol.credentials.NodeCredentials;
 import io.leasefs.protocol.security.Token;
@@ -153,8 +152,7 @@ final class ChunkServerNodeTest {
     private ChunkServerConfig createConfig(String clusterId, String... directoryNames) {
         List<Path> directories =
                 Stream.of(directoryNames).map(rootDirectory::resolve).toList();
-        return new ChunkServerConfig(
-                clusterId, "chunk-1", "127.0.0.1:0", "rack", List.of(), directories, null, StoreType.LOG);
+        return new ChunkServerConfig(clusterId, "chunk-1", "127.0.0.1:0", "rack", List.of(), directories, null);
     }
 
     private static ChunkServerNode startNode(ChunkServerConfig config) throws IOException {

@@ -7,8 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.chunkserver.ChunkServerFixture.Server;
 import io.leasefs.chunkserver.ChunkServerFixture.Writer;
-import io.leasefs.chunkserver.store.CompactionMode;
-import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.FenceResult;
 import io.leasefs.protocol.wire.ReplicaState;
@@ -44,15 +42,11 @@ final class FullServerTest {
 
     @Test
     void verifiesAtFenceWhatStartUpDidNotRead() {
-        var fixture = new ChunkServerFixture(createSettings(1 << 20, 1L << 30), StoreType.LOG);
+        var fixture = new ChunkServerFixture(createSettings(1 << 20, 1L << 30));
         fixture.writeChunk(0, 1_040_000);
         fixture.head.restartServer();
         fixture.scheduler.runFor(Duration.ofSeconds(2));
-        for (SimulatedDisk disk : fixture.head.disks) {
-            if (disk.listFileSizes().containsKey("log/1.segment")) {
-                disk.flipBit("log/1.segment", 500_000);
-            }
-        }
+        fixture.head.flipBit(500_000);
         fixture.head.restartServer();
 
         FenceResult result = fixture.head.fenceReplica(0, PIPELINE_ID, VERSION + 1);
@@ -89,14 +83,6 @@ final class FullServerTest {
 
     private static ChunkServerSettings createSettings(long scrubBytesPerSecond, long heapBytes) {
         return new ChunkServerSettings(
-                Duration.ofSeconds(1),
-                scrubBytesPerSecond,
-                1 << 20,
-                128 << 20,
-                256 << 10,
-                16_384,
-                CompactionMode.LAZY,
-                heapBytes,
-                0);
+                Duration.ofSeconds(1), scrubBytesPerSecond, 1 << 20, 128 << 20, 16_384, heapBytes, 0);
     }
 }

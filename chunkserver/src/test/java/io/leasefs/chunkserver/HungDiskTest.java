@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.chunkserver.ChunkServerFixture.Server;
 import io.leasefs.chunkserver.ChunkServerFixture.Writer;
-import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.protocol.wire.FenceReplica;
 import io.leasefs.protocol.wire.ReplicaState;
 import io.leasefs.protocol.wire.ReportCommand;
@@ -19,19 +18,11 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /** A server whose first disk hangs continues with its second. */
-@ParameterizedClass
-@EnumSource(StoreType.class)
 final class HungDiskTest {
     private static final Duration FOREVER = Duration.ofDays(1);
     private static final int WRITE_BUFFER_BYTES = 300_000;
-
-    @Parameter
-    StoreType storeType;
 
     private ChunkServerFixture fixture;
     private Server server;
@@ -40,8 +31,7 @@ final class HungDiskTest {
     @BeforeEach
     void startServers() {
         fixture = new ChunkServerFixture(
-                new ChunkServerSettings(Duration.ofDays(21), 16 << 20, 64 << 20, WRITE_BUFFER_BYTES, 1 << 30, 16_384),
-                storeType);
+                new ChunkServerSettings(Duration.ofDays(21), 16 << 20, 64 << 20, WRITE_BUFFER_BYTES, 16_384));
         server = fixture.head;
         disk = server.disks.getFirst();
         server.getReports().sendCommand(TERM, ReportCommand.newBuilder());

@@ -4,7 +4,6 @@ import static io.leasefs.chunkserver.ChunkServerFixture.PIPELINE_ID;
 import static io.leasefs.chunkserver.ChunkServerFixture.VERSION;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.protocol.disk.ResourceLimitException;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.FenceResult;
@@ -13,20 +12,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /** A lack of file descriptors fails no replica and no disk. Any other failure to open stored bytes is damage. */
-@ParameterizedClass
-@EnumSource(StoreType.class)
 final class OpenFailureTest {
     private static final int CHUNK_BYTES = 100_000;
 
-    private final ChunkServerFixture fixture;
-
-    OpenFailureTest(StoreType storeType) {
-        fixture = new ChunkServerFixture(ChunkServerSettings.DEFAULT, storeType);
-    }
+    private final ChunkServerFixture fixture = new ChunkServerFixture(ChunkServerSettings.DEFAULT);
 
     @Test
     void readWithoutDescriptorsLeavesReplicaCurrent() {

@@ -32,7 +32,7 @@ final class PipelineTest {
     private static final int WRITE_BUFFER_BYTES = 1 << 20;
 
     private final ChunkServerFixture fixture = new ChunkServerFixture(
-            new ChunkServerSettings(Duration.ofDays(1), 1 << 20, 1 << 20, WRITE_BUFFER_BYTES, 1 << 20, 16_384));
+            new ChunkServerSettings(Duration.ofDays(1), 1 << 20, 1 << 20, WRITE_BUFFER_BYTES, 16_384));
 
     @Test
     void keepsAcknowledgedBytesOnEveryMemberThroughPowerLoss() {
@@ -300,7 +300,7 @@ final class PipelineTest {
 
     private static void checkOtherPipelineDuringPause(boolean pausesTail, int blockedEndOffset) {
         var limitedFixture = new ChunkServerFixture(
-                new ChunkServerSettings(Duration.ofDays(21), 16 << 20, 64 << 20, 300_000, 1 << 30, 16_384));
+                new ChunkServerSettings(Duration.ofDays(21), 16 << 20, 64 << 20, 300_000, 16_384));
         Writer blockedWriter = limitedFixture.writeChunk(0, 100);
         Writer otherWriter = limitedFixture.openWriter(
                 limitedFixture.describeCreate(1).setMembers(pausesTail ? 2 : 1, limitedFixture.spare.getEndpoint()));

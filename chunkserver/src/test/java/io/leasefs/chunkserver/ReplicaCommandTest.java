@@ -37,8 +37,8 @@ final class ReplicaCommandTest {
     private static final int CHUNK_BYTES = 2_500_000;
     private static final int COPY_BYTES_PER_SECOND = 1 << 20;
 
-    private final ChunkServerFixture fixture = new ChunkServerFixture(new ChunkServerSettings(
-            Duration.ofMinutes(10), 16 << 20, COPY_BYTES_PER_SECOND, 64 << 20, 1 << 20, 16_384));
+    private final ChunkServerFixture fixture = new ChunkServerFixture(
+            new ChunkServerSettings(Duration.ofMinutes(10), 16 << 20, COPY_BYTES_PER_SECOND, 64 << 20, 16_384));
 
     @Test
     void sealsOnlyReplicaWithSealedVersionAndExtent() {

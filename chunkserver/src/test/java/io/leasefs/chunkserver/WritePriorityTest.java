@@ -6,7 +6,6 @@ import static io.leasefs.chunkserver.ChunkServerFixture.VERSION;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.chunkserver.ChunkServerFixture.Writer;
-import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.MemberStatus;
@@ -15,20 +14,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /** Which writes get a sync of their own, which wait, and what a writer learns of a slow disk. */
 final class WritePriorityTest {
     private static final Duration SYNC_TIME = Duration.ofMillis(20);
 
-    private ChunkServerFixture fixture = new ChunkServerFixture(ChunkServerSettings.DEFAULT, StoreType.LOG);
+    private final ChunkServerFixture fixture = new ChunkServerFixture(ChunkServerSettings.DEFAULT);
     private int syncCount;
 
-    @ParameterizedTest
-    @EnumSource
-    void pacedWritesShareTheSyncOfTheirFlush(StoreType storeType) {
-        fixture = new ChunkServerFixture(ChunkServerSettings.DEFAULT, storeType);
+    @Test
+    void pacedWritesShareTheSyncOfTheirFlush() {
         Writer writer = fixture.writeChunk(0, 100);
         countSyncsOfTail();
 
@@ -109,7 +104,7 @@ final class WritePriorityTest {
     }
 
     @Test
-    void deletionSharesTheSyncOfALaterFlush() {
+    void deletionAddsNoSyncBeforeALaterFlush() {
         fixture.tail.disks.forEach(disk -> disk.setLatency(SYNC_TIME, SYNC_TIME));
         // New replicas alternate between the two disks.
         fixture.writeSealedChunk(0, 100);
@@ -120,9 +115,8 @@ final class WritePriorityTest {
         fixture.tail.getReports().sendCommand(TERM, ReplicaCommandTest.createDelete(0, 0));
         fixture.scheduler.runFor(Duration.ofMillis(30));
         writer.sendRange(100, 200);
-        fixture.scheduler.runFor(Duration.ofMillis(300));
+        assertAcknowledged(writer, 200, Duration.ofMillis(300));
 
-        assertThat(writer.acknowledged.getFlushPoint()).isEqualTo(200);
         assertThat(syncCount).isOne();
     }
 

@@ -33,6 +33,10 @@ public record ChunkServerMonitor(ChunkServerNode node) implements NodeMonitor {
         samples.addGauge("chunk_used_bytes", "The space in use.", usage.getUsedBytes());
         samples.addGauge("chunk_available_bytes", "The space for new replicas.", usage.getAvailableBytes());
         samples.addGauge(
+                "chunk_unmigrated_bytes",
+                "The replica bytes that are still in the shared log of an earlier release.",
+                usage.getUnmigratedBytes());
+        samples.addGauge(
                 "chunk_journal_size_bytes",
                 "The size of the journals.",
                 usage.getJournal().getSizeBytes());

@@ -2,7 +2,6 @@ package io.leasefs.simulator;
 
 import static io.leasefs.testkit.InvariantViolation.checkInvariant;
 
-import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.client.simulation.SimulatedClient;
 import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.metadata.config.MetadataSettings;
@@ -60,8 +59,7 @@ final class DegradedClusterScenario {
                 scheduler,
                 ClusterOptions.DEFAULT
                         .withServerCounts(3, scheduler.getRandom().nextInt(7, 9))
-                        .withSettings(settings, ClusterOptions.DEFAULT.chunkServerSettings())
-                        .withStoreType(StoreType.FILE));
+                        .withSettings(settings, ClusterOptions.DEFAULT.chunkServerSettings()));
         new HeadroomChecker(cluster).startChecking();
         cluster.startServers();
         try {

@@ -3,7 +3,6 @@ package io.leasefs.simulator;
 import static io.leasefs.testkit.InvariantViolation.checkInvariant;
 
 import com.google.common.primitives.Bytes;
-import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.client.simulation.SimulatedClient;
 import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.metadata.namespace.FileInode;
@@ -72,13 +71,10 @@ final class ExcessDamageScenario {
     }
 
     /** Returns the outcome, for the statistics. No server of another cluster may be running on {@code scheduler}. */
-    static String runScenario(Scheduler scheduler, StoreType storeType) {
+    static String runScenario(Scheduler scheduler) {
         scheduler.writeTrace("SCENARIO excess damage");
-        var cluster = new SimulatedCluster(
-                scheduler,
-                ClusterOptions.DEFAULT
-                        .withServerCounts(1, Protocols.REPLICA_COUNT)
-                        .withStoreType(storeType));
+        var cluster =
+                new SimulatedCluster(scheduler, ClusterOptions.DEFAULT.withServerCounts(1, Protocols.REPLICA_COUNT));
         cluster.startServers();
         var scenario = new ExcessDamageScenario(cluster);
         try {

@@ -4,7 +4,6 @@ import static io.leasefs.testkit.Envelope.matchMessage;
 import static io.leasefs.testkit.InvariantViolation.checkInvariant;
 
 import com.google.common.primitives.Bytes;
-import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.client.simulation.SimulatedClient;
 import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.protocol.Protocols;
@@ -45,13 +44,10 @@ final class LateFenceScenario {
     }
 
     /** No server of another cluster may be running on {@code scheduler}. */
-    static void runScenario(Scheduler scheduler, StoreType storeType) {
+    static void runScenario(Scheduler scheduler) {
         scheduler.writeTrace("SCENARIO late fence");
-        var cluster = new SimulatedCluster(
-                scheduler,
-                ClusterOptions.DEFAULT
-                        .withServerCounts(1, Protocols.REPLICA_COUNT)
-                        .withStoreType(storeType));
+        var cluster =
+                new SimulatedCluster(scheduler, ClusterOptions.DEFAULT.withServerCounts(1, Protocols.REPLICA_COUNT));
         cluster.startServers();
         try {
             new LateFenceScenario(cluster).recoverBehindLateFence();

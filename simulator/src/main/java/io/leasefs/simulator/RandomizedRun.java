@@ -2,8 +2,6 @@ package io.leasefs.simulator;
 
 import com.google.common.base.Throwables;
 import io.leasefs.chunkserver.ChunkServerSettings;
-import io.leasefs.chunkserver.store.CompactionMode;
-import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.config.TrashSettings;
@@ -14,7 +12,6 @@ import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.simulator.ingest.IngestRun;
 import io.leasefs.testkit.InvariantViolation;
 import io.leasefs.testkit.Scheduler;
-import io.leasefs.testkit.SimulatedDisk;
 import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.servers.ClusterOptions;
 import io.leasefs.testkit.servers.SimulatedChunkServer;
@@ -122,16 +119,14 @@ public final class RandomizedRun {
         // These draws come last, so that the scenarios change nothing in the run before them.
         if (scheduler.drawChance(0.05)) {
             cluster.getServers().forEach(SimulatedNode::cutPower);
-            LateFenceScenario.runScenario(scheduler, cluster.getOptions().storeType());
+            LateFenceScenario.runScenario(scheduler);
             statistics.countEvent("late fence scenarios");
         } else if (scheduler.drawChance(0.25)) {
             cluster.getServers().forEach(SimulatedNode::cutPower);
             runRestores();
         } else if (scheduler.drawChance(0.4)) {
             cluster.getServers().forEach(SimulatedNode::cutPower);
-            statistics.countEvent("excess damage scenarios, "
-                    + ExcessDamageScenario.runScenario(
-                            scheduler, cluster.getOptions().storeType()));
+            statistics.countEvent("excess damage scenarios, " + ExcessDamageScenario.runScenario(scheduler));
         } else if (scheduler.drawChance(0.15)) {
             cluster.getServers().forEach(SimulatedNode::cutPower);
             DegradedClusterScenario.runScenario(scheduler);
@@ -150,9 +145,6 @@ public final class RandomizedRun {
     private ClusterOptions drawOptions() {
         int chunkServerCount = random.nextInt(3, 9);
         Duration deadServerTimeout = Duration.ofMillis(random.nextInt(2_000, 10_000));
-        // The simulated disks are too large for the default mode to write behind.
-        CompactionMode compactionMode =
-                deadServerTimeout.toMillis() % 4 == 0 ? CompactionMode.EAGER : CompactionMode.LAZY;
         return new ClusterOptions(
                 scheduler.drawElement(List.of(1, 3, 3, 3, 3, 5)),
                 chunkServerCount,
@@ -171,12 +163,9 @@ public final class RandomizedRun {
                         16 << 20,
                         scheduler.drawElement(List.of(1L << 20, 64L << 20)),
                         scheduler.drawElement(List.of(256L << 10, 128L << 20)),
-                        scheduler.drawLogUniform(32 << 10, 1 << 20),
                         scheduler.drawElement(List.of(1, 4, 16_384)),
-                        compactionMode,
                         ChunkServerSettings.DEFAULT.heapBytes(),
                         scheduler.drawLogUniform(128 << 10, 4 << 20)),
-                scheduler.drawElement(List.of(StoreType.values())),
                 scheduler.drawChance(0.5));
     }
 
@@ -195,20 +184,7 @@ public final class RandomizedRun {
         return Duration.ofNanos(scheduler.drawLogUniform(minNanos, maxNanos));
     }
 
-    private void countLogStoreStep(SimulatedDisk.Operation operation) {
-        SimulatedDisk.Operation.Type type = operation.type();
-        if (type == SimulatedDisk.Operation.Type.DELETE && operation.path().endsWith(".segment")) {
-            statistics.countEvent("log store segment deletions");
-        } else if (type == SimulatedDisk.Operation.Type.CREATE
-                && operation.path().matches(".*/checkpoint.*temporary")) {
-            statistics.countEvent("log store checkpoint copies");
-        }
-    }
-
     private void countProtocolSteps(SimulatedCluster cluster) {
-        for (SimulatedChunkServer server : cluster.getChunkServers()) {
-            server.getDisks().forEach(disk -> disk.observeOperations(this::countLogStoreStep));
-        }
         cluster.getLogGroup().observeElections(_ -> statistics.countEvent("elections"));
         cluster.observeEdits((edit, _) -> statistics.countEvent(
                 "edit " + (edit.hasClientEdit() ? edit.getClientEdit().getOperationCase() : edit.getOperationCase())));

@@ -1,6 +1,5 @@
 package io.leasefs.simulator;
 
-import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.SealedExtents;
@@ -69,9 +68,7 @@ public final class ReplicaInspector {
                     return Optional.of(server + " keeps the garbage replica " + replica);
                 }
             }
-            if (cluster.getOptions().storeType() == StoreType.FILE
-                    && !server.isDestroyed()
-                    && server.listReplicaFiles().size() != replicas.size()) {
+            if (!server.isDestroyed() && server.listReplicaFiles().size() != replicas.size()) {
                 return Optional.of(server + " reports " + replicas + ", but stores " + server.listReplicaFiles());
             }
         }

@@ -3,14 +3,13 @@ package io.leasefs.benchmarks.aging;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.leasefs.benchmarks.aging.AgingReport.Period;
-import io.leasefs.chunkserver.store.CompactionMode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Runs the log store for many disk fills on a modelled hard disk, with feeds, reads and deletions.
+ * Runs the store for many disk fills on a modelled hard disk, with feeds, reads and deletions.
  *
  * @param liveFraction the share of the capacity that live replicas occupy in the steady state
  * @param fillCount the length of the run, in multiples of the time in which the feeds write the capacity
@@ -21,7 +20,6 @@ public record AgingBenchmark(
         long capacityBytes,
         long chunkBytes,
         int fillCount,
-        CompactionMode compactionMode,
         boolean isScrubbing,
         long seed) {
     private static final int READ_BYTES = 1 << 20;
@@ -38,14 +36,14 @@ public record AgingBenchmark(
 
     /** The first period is the start of the first fill, in which the store writes as it does on an empty disk. */
     public AgingReport runBenchmark() throws IOException {
-        ModelledServer server = ModelledServer.formatServer(capacityBytes, compactionMode, seed);
+        ModelledServer server = ModelledServer.formatServer(capacityBytes, seed);
         var retention = new ModelledRetention(server.loop(), pattern, (long) (liveFraction * capacityBytes));
         var feeds = new ModelledFeeds(server, chunkBytes, retention::addReplica);
+        feeds.enableChecksums();
         feeds.startFeeds();
         scheduleRead(server);
         var scrubber = new ModelledScrubber(server, retention);
         if (isScrubbing) {
-            feeds.enableChecksums();
             server.disk().setKeptContent(SparseDisk.KeptContent.ALL);
             scrubber.scrubNextReplica();
         }

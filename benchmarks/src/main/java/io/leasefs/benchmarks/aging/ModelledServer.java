@@ -1,14 +1,13 @@
 package io.leasefs.benchmarks.aging;
 
-import io.leasefs.chunkserver.ChunkServerSettings;
-import io.leasefs.chunkserver.store.CompactionMode;
 import io.leasefs.chunkserver.store.ReplicaStore;
-import io.leasefs.chunkserver.store.log.LogReplicaStore;
+import io.leasefs.chunkserver.store.file.FileReplicaStore;
+import io.leasefs.chunkserver.store.journal.JournalOptions;
 import io.leasefs.protocol.disk.AttachedDisk;
 import io.netty.buffer.PooledByteBufAllocator;
 import java.io.IOException;
 
-/** One process with a log store on a modelled hard disk, in simulated time. */
+/** One process with a store on a modelled hard disk, in simulated time. */
 record ModelledServer(
         SimulatedLoop loop, HardDiskQueue queue, SparseDisk disk, AttachedDisk attachedDisk, ReplicaStore store) {
     /** Has one arena with chunks of 64 MiB. The default pool would allocate and clear a chunk for most large flushes. */
@@ -20,24 +19,23 @@ record ModelledServer(
     }
 
     /** Returns a server with an empty store, which is loaded. */
-    static ModelledServer formatServer(long capacityBytes, CompactionMode compactionMode, long seed)
-            throws IOException {
+    static ModelledServer formatServer(long capacityBytes, long seed) throws IOException {
         var loop = new SimulatedLoop(seed);
         var disk = new SparseDisk(capacityBytes, new HardDiskQueue(loop));
-        LogReplicaStore.formatStore(disk, loop.getRandom());
-        ModelledServer server = attachDisk(disk, compactionMode, seed);
+        FileReplicaStore.formatStore(disk);
+        ModelledServer server = attachDisk(disk, seed);
         server.loop().waitFor(server.store().loadReplicas());
         return server;
     }
 
     /** Returns a new process at time 0, whose store is not loaded. An earlier process must not run again. */
-    static ModelledServer attachDisk(SparseDisk disk, CompactionMode compactionMode, long seed) {
+    static ModelledServer attachDisk(SparseDisk disk, long seed) {
         var loop = new SimulatedLoop(seed);
         var queue = new HardDiskQueue(loop);
         disk.setQueue(queue);
         AttachedDisk attachedDisk = queue.attachDisk(disk);
-        var store = new LogReplicaStore(
-                loop, ALLOCATOR, attachedDisk, ChunkServerSettings.DEFAULT.maxSegmentBytes(), compactionMode);
+        var store =
+                new FileReplicaStore(loop, ALLOCATOR, attachedDisk, 8192, new JournalOptions(null, 0, 1), _ -> true);
         return new ModelledServer(loop, queue, disk, attachedDisk, store);
     }
 }

@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.leasefs.benchmarks.aging.SparseDisk.KeptContent;
 import io.leasefs.benchmarks.measurement.Report;
 import io.leasefs.chunkserver.store.CompactSortedMap;
-import io.leasefs.chunkserver.store.CompactionMode;
 import io.leasefs.chunkserver.store.StoredReplica;
 import io.leasefs.chunkserver.store.UnsealedReplica;
 import io.leasefs.protocol.ChunkId;
@@ -15,7 +14,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -25,18 +23,12 @@ public record RestartBenchmark(int replicaCount, int restartCount, long seed) {
     private static final int CHUNK_BYTES = 64 << 20;
     private static final int FILL_FLUSH_BYTES = 2 << 20;
 
-    /** Too large for defragmentation, whose steps would count as the delay of the checkpoint. */
-    private static final int PROBE_FLUSH_BYTES = 140 << 10;
-
-    /** Keeps every replica in the log, as one retention period does on a full disk. Its start takes the longest. */
-    private static final double LIVE_FRACTION = 0.25;
+    private static final double LIVE_FRACTION = 0.95;
 
     private static final long SPARE_CAPACITY_BYTES = 100_000_000_000L;
 
     /** Exceeds the time for which the slowest feed keeps a replica open. */
     private static final Duration RECORDING_TIME = Duration.ofMinutes(40);
-
-    private static final Duration PROBE_TIME = Duration.ofSeconds(20);
 
     /**
      * One start after a crash.
@@ -44,23 +36,16 @@ public record RestartBenchmark(int replicaCount, int restartCount, long seed) {
      * @param diskSeconds the simulated time until the store has loaded
      * @param processorSeconds the real time of that load, in a JVM that has compiled the code
      * @param heapBytesPerReplica the memory of the store and of a table of its replicas by chunk
-     * @param checkpointDelayMillis the most that the following checkpoint of the whole catalog adds to a flush
      */
-    public record Restart(
-            double diskSeconds,
-            double processorSeconds,
-            long readBytes,
-            double heapBytesPerReplica,
-            double checkpointDelayMillis) {
+    public record Restart(double diskSeconds, double processorSeconds, long readBytes, double heapBytesPerReplica) {
         String formatRow() {
             return String.format(
                     Locale.ROOT,
-                    "%6.1f %12.1f %8d %14.0f %20.1f",
+                    "%6.1f %12.1f %8d %14.0f",
                     diskSeconds,
                     processorSeconds,
                     readBytes / 1_000_000,
-                    heapBytesPerReplica,
-                    checkpointDelayMillis);
+                    heapBytesPerReplica);
         }
     }
 
@@ -68,7 +53,7 @@ public record RestartBenchmark(int replicaCount, int restartCount, long seed) {
     public record RestartReport(List<Restart> restarts, List<String> errors) implements Report {
         @Override
         public String formatText() {
-            return "disk s  processor s  read MB  bytes/replica  checkpoint delay ms\n"
+            return "disk s  processor s  read MB  bytes/replica\n"
                     + restarts.stream().map(Restart::formatRow).collect(Collectors.joining("\n"));
         }
     }
@@ -89,16 +74,16 @@ public record RestartBenchmark(int replicaCount, int restartCount, long seed) {
         return new RestartReport(restarts, errors);
     }
 
-    /** Writes as many replicas at a time as there are feeds, so that each spans the usual number of segments. */
+    /** Writes copies, which bypass the journal. */
     private SparseDisk fillDisk() throws IOException {
         long capacityBytes = (long) ((double) replicaCount * CHUNK_BYTES / LIVE_FRACTION) + SPARE_CAPACITY_BYTES;
-        ModelledServer server = ModelledServer.formatServer(capacityBytes, CompactionMode.LAZY, seed);
+        ModelledServer server = ModelledServer.formatServer(capacityBytes, seed);
         server.disk().setKeptContent(KeptContent.NONE);
         var feeds = new ModelledFeeds(server, CHUNK_BYTES, (_, _) -> {});
         int groupSize = ModelledFeeds.FLUSH_SIZES_BYTES.size();
         for (int count = 0; count < replicaCount; count += groupSize) {
             List<CompletableFuture<UnsealedReplica>> creations = Stream.generate(
-                            () -> server.store().createReplica(feeds.createHeader()))
+                            () -> server.store().createCopy(feeds.createHeader()))
                     .limit(Math.min(groupSize, replicaCount - count))
                     .toList();
             List<UnsealedReplica> replicas =
@@ -112,18 +97,11 @@ public record RestartBenchmark(int replicaCount, int restartCount, long seed) {
                     .forEach(server.loop()::waitFor);
         }
         server.disk().setKeptContent(KeptContent.METADATA);
-        // Lets a checkpoint pass the batches that the disk has discarded.
-        UnsealedReplica padding = server.loop().waitFor(server.store().createReplica(feeds.createHeader()));
-        for (int index = 0; index < 512; index++) {
-            appendAndWait(server, feeds, List.of(padding), FILL_FLUSH_BYTES);
-        }
-        server.loop().waitFor(padding.deleteReplica());
-        server.loop().runFor(PROBE_TIME);
         return server.disk();
     }
 
     private void recordUntilCrash(SparseDisk disk, int index) {
-        ModelledServer server = ModelledServer.attachDisk(disk, CompactionMode.LAZY, seed + index + 1);
+        ModelledServer server = ModelledServer.attachDisk(disk, seed + index + 1);
         server.loop().waitFor(server.store().loadReplicas());
         var feeds = new ModelledFeeds(server, CHUNK_BYTES, (_, _) -> {});
         feeds.enableChecksums();
@@ -134,7 +112,7 @@ public record RestartBenchmark(int replicaCount, int restartCount, long seed) {
     }
 
     private Restart measureRestart(SparseDisk disk, List<String> errors) {
-        ModelledServer server = ModelledServer.attachDisk(disk, CompactionMode.LAZY, seed);
+        ModelledServer server = ModelledServer.attachDisk(disk, seed);
         long startHeapBytes = measureHeapBytes();
         long startReadBytes = disk.getReadBytes();
         long startNanos = System.nanoTime();
@@ -151,8 +129,7 @@ public record RestartBenchmark(int replicaCount, int restartCount, long seed) {
                 .map(StoredReplica::deleteReplica)
                 .toList()
                 .forEach(server.loop()::waitFor);
-        return new Restart(
-                diskSeconds, processorSeconds, readBytes, heapBytesPerReplica, measureCheckpointDelay(server));
+        return new Restart(diskSeconds, processorSeconds, readBytes, heapBytesPerReplica);
     }
 
     private void loadTable(ModelledServer server, CompactSortedMap<ChunkId, StoredReplica> table, List<String> errors) {
@@ -165,22 +142,6 @@ public record RestartBenchmark(int replicaCount, int restartCount, long seed) {
                 .anyMatch(replica -> replica instanceof UnsealedReplica open && open.getDamage() != null)) {
             errors.add("the store loaded a damaged open replica");
         }
-    }
-
-    /** Flushes at random intervals on an otherwise idle disk. The shortest wait is that of the flush itself. */
-    private static double measureCheckpointDelay(ModelledServer server) {
-        SimulatedLoop loop = server.loop();
-        var feeds = new ModelledFeeds(server, CHUNK_BYTES, (_, _) -> {});
-        UnsealedReplica replica = loop.waitFor(server.store().createReplica(feeds.createHeader()));
-        var waitsNanos = new LongSummaryStatistics();
-        for (long endNanos = loop.getNanoTime() + PROBE_TIME.toNanos(); loop.getNanoTime() < endNanos; ) {
-            long startNanos = loop.getNanoTime();
-            appendAndWait(server, feeds, List.of(replica), PROBE_FLUSH_BYTES);
-            waitsNanos.accept(loop.getNanoTime() - startNanos);
-            loop.runFor(Duration.ofNanos(loop.getRandom().nextLong(20_000_000)));
-        }
-        loop.waitFor(replica.deleteReplica());
-        return (waitsNanos.getMax() - waitsNanos.getMin()) / 1e6;
     }
 
     private static void appendAndWait(

@@ -11,6 +11,7 @@ import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,12 +30,12 @@ final class SparseDisk implements Disk {
     /** The blocks of a directory that has grown over years are not adjacent. */
     private static final int NAMES_PER_DIRECTORY_BLOCK = 128;
 
-    /** Batch tables and sealed indexes are heap buffers of at most this size. */
+    /** Footers are heap buffers of at most this size. */
     private static final int MAX_METADATA_BYTES = 128 << 10;
 
     private static final ByteBuffer ZEROS = ByteBuffer.allocate(128 << 10);
 
-    /** What the disk keeps of the writes to files that hold packets. It keeps all other files whole. */
+    /** What the disk keeps of the writes to replica files. It keeps all other files whole. */
     enum KeptContent {
         NONE,
         METADATA,
@@ -184,12 +185,14 @@ final class SparseDisk implements Disk {
         private final SparseFile file;
         private final boolean isUncached;
         private final boolean holdsPackets;
+        private final boolean isJournal;
         private long unsyncedBytes;
 
         Handle(String path, SparseFile file, boolean isUncached) {
             this.file = file;
             this.isUncached = isUncached;
-            this.holdsPackets = path.endsWith(".segment") || path.endsWith(".replica");
+            this.holdsPackets = path.startsWith("replicas/");
+            this.isJournal = path.startsWith("journal/");
         }
 
         @Override
@@ -200,7 +203,9 @@ final class SparseDisk implements Disk {
         @Override
         public void readBytes(ByteBuffer target, long position) {
             int length = Math.clamp(file.sizeBytes - position, 0, target.remaining());
-            for (int index = 0; keptContent == KeptContent.ALL && index < length; index += ZEROS.capacity()) {
+            for (int index = 0;
+                    (isJournal || keptContent == KeptContent.ALL) && index < length;
+                    index += ZEROS.capacity()) {
                 target.put(target.position() + index, ZEROS, 0, Math.min(ZEROS.capacity(), length - index));
             }
             Long firstPosition = file.bytesByPosition.floorKey(position);
@@ -218,7 +223,8 @@ final class SparseDisk implements Disk {
             RangeSet<Long> cache =
                     cachedRanges == null ? null : cachedRanges.computeIfAbsent(file, _ -> TreeRangeSet.create());
             Range<Long> range = Range.closedOpen(position, position + length);
-            if (cache == null || !cache.encloses(range)) {
+            // A running process finds its journal in the page cache.
+            if (cache == null ? !isJournal : !cache.encloses(range)) {
                 readBytes += length;
                 queue.addRequest(1, length);
             }
@@ -264,11 +270,14 @@ final class SparseDisk implements Disk {
             if (endPosition - file.sizeBytes > getAvailableBytes()) {
                 throw new DiskFullException("the modelled disk has " + getAvailableBytes() + " bytes available");
             }
+            discardBytes(position, endPosition);
             long nextPosition = position;
             for (ByteBuffer source : sources) {
-                // Packets are direct buffers, or large ones when they are moved. Padding is a read-only buffer.
+                // Packets are direct buffers.
                 boolean isMetadata = source.hasArray() && source.capacity() <= MAX_METADATA_BYTES;
-                if (!holdsPackets || (isMetadata && keptContent != KeptContent.NONE)) {
+                if (isJournal) {
+                    keepNonzeroBytes(nextPosition, source.slice());
+                } else if (!holdsPackets || (isMetadata && keptContent != KeptContent.NONE)) {
                     keepBytes(nextPosition, source.slice());
                 } else if (keptContent == KeptContent.ALL) {
                     keepNonzeroBytes(nextPosition, source.slice());
@@ -279,6 +288,22 @@ final class SparseDisk implements Disk {
             resizeFile(Math.max(file.sizeBytes, endPosition));
             unsyncedBytes += endPosition - position;
             writtenBytes += endPosition - position;
+        }
+
+        private void discardBytes(long startPosition, long endPosition) {
+            splitBytes(startPosition);
+            splitBytes(endPosition);
+            file.bytesByPosition.subMap(startPosition, endPosition).clear();
+        }
+
+        private void splitBytes(long position) {
+            Map.Entry<Long, byte[]> entry = file.bytesByPosition.lowerEntry(position);
+            if (entry != null && entry.getKey() + entry.getValue().length > position) {
+                int index = (int) (position - entry.getKey());
+                file.bytesByPosition.put(entry.getKey(), Arrays.copyOf(entry.getValue(), index));
+                file.bytesByPosition.put(
+                        position, Arrays.copyOfRange(entry.getValue(), index, entry.getValue().length));
+            }
         }
 
         private void keepBytes(long position, ByteBuffer source) {

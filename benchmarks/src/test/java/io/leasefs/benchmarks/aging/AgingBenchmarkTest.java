@@ -3,8 +3,6 @@ package io.leasefs.benchmarks.aging;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.benchmarks.aging.AgingReport.Period;
-import io.leasefs.chunkserver.store.CompactionMode;
-import io.leasefs.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -15,11 +13,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class AgingBenchmarkTest {
     /** The reserve takes 5% of so small a disk, so 88% live leaves the free space of a large disk at 93%. */
     @ParameterizedTest
-    @CsvSource({"UNIFORM, 2, 1.15", "MIXED, 5, 1.5", "RANDOM, 4, 2.1"})
-    void refusesNoFlushAndMovesEachByteOnceAtMostOnFullDisk(
-            DeletionPattern pattern, int fillCount, double maxAmplification) throws IOException {
-        List<Period> periods = new AgingBenchmark(
-                        pattern, 0.88, 10_000_000_000L, 8 << 20, fillCount, CompactionMode.LAZY, false, 1)
+    @CsvSource({"UNIFORM, 2", "MIXED, 5", "RANDOM, 4"})
+    void refusesNoFlushAndWritesEachByteTwiceAtMostOnFullDisk(DeletionPattern pattern, int fillCount)
+            throws IOException {
+        List<Period> periods = new AgingBenchmark(pattern, 0.88, 10_000_000_000L, 8 << 20, fillCount, false, 1)
                 .runBenchmark()
                 .periods();
 
@@ -27,15 +24,12 @@ final class AgingBenchmarkTest {
         assertThat(periods.getLast().liveFraction()).isBetween(0.85, 0.9);
         assertThat(periods.getLast().flushWaits().p99Millis())
                 .isLessThan(1.25 * periods.getFirst().flushWaits().p99Millis());
-        assertThat(periods.getLast().writeAmplification()).isBetween(1.0, maxAmplification);
+        assertThat(periods.getLast().writeAmplification()).isBetween(1.0, 2.1);
     }
 
     @Test
-    @ExpectedFailure(
-            "a full disk under 240 GB lacks the space for write-behind, and refuses flushes once deletions become random")
     void refusesNoFlushWhenDeletionsBecomeRandom() throws IOException {
-        List<Period> periods = new AgingBenchmark(
-                        DeletionPattern.SHIFTING, 0.88, 10_000_000_000L, 8 << 20, 4, CompactionMode.LAZY, false, 1)
+        List<Period> periods = new AgingBenchmark(DeletionPattern.SHIFTING, 0.88, 10_000_000_000L, 8 << 20, 4, false, 1)
                 .runBenchmark()
                 .periods();
 

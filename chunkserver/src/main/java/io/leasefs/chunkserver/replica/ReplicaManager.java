@@ -72,6 +72,7 @@ public final class ReplicaManager {
         table.loadSealedReplicas(inventory).forEach(this::addLoadedReplica);
         volumes.addChangeListener(this::dropReplicasIfFailed);
         volumes.setReturnListener(this::addReturnedReplicas);
+        volumes.setDamageListener(this::reportDamage);
     }
 
     /**

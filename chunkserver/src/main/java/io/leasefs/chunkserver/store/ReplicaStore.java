@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -55,6 +56,14 @@ public interface ReplicaStore {
 
     /** Sets what runs once the store finds that a transient I/O error has left its inventory incomplete. */
     default void setReloadListener(Consumer<IOException> listener) {}
+
+    /** Sets what runs when the store's background work cannot read a replica. */
+    default void setDamageListener(BiConsumer<StoredReplica, IOException> listener) {}
+
+    /** Returns the bytes of the replicas that are still in the format of an earlier release. */
+    default long getUnmigratedBytes() {
+        return 0;
+    }
 
     /** Ends the store's periodic work permanently, because its disk is out of service. Every future still completes. */
     default void stopMaintenance() {}

@@ -1,6 +1,5 @@
 package io.leasefs.chunkserver.volume;
 
-import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.protocol.ClusterVersions;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.wire.LeaderTerm;
@@ -24,8 +23,7 @@ public final class StorageFormatter {
      * Formats the blank disks. They take the state of the formatted ones, or a new storage id if every disk is blank. A
      * disk that fails is skipped if another one has the server's state. Blocks.
      */
-    public static void formatDisks(String clusterId, List<Disk> disks, StoreType storeType, RandomGenerator random)
-            throws IOException {
+    public static void formatDisks(String clusterId, List<Disk> disks, RandomGenerator random) throws IOException {
         ServerState state = null;
         IOException readFailure = null;
         List<Disk> blankDisks = new ArrayList<>();
@@ -48,7 +46,7 @@ public final class StorageFormatter {
         for (Disk disk : blankDisks) {
             ServerState newState = state != null ? state : createState(clusterId, random);
             try {
-                ReplicaStores.formatStore(disk, storeType, random);
+                ReplicaStores.formatStore(disk);
                 StateFile.createFile(disk, newState);
                 state = newState;
             } catch (IOException e) {

@@ -29,6 +29,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -95,6 +96,7 @@ public final class Volume {
     private JournalStatus journalStatus = JournalStatus.NONE;
     private long chargedBytes;
     private long lastWriteNanos;
+    private BiConsumer<StoredReplica, IOException> damageListener = (_, _) -> {};
     private boolean isLoading;
     private boolean isChecking;
     private boolean needsWriteCheck;
@@ -229,6 +231,11 @@ public final class Volume {
         return firstCheck;
     }
 
+    /** Sets what runs when the store's background work cannot read a replica. Precedes the load. */
+    void setDamageListener(BiConsumer<StoredReplica, IOException> listener) {
+        damageListener = listener;
+    }
+
     /** Returns the inventory. If that fails, the volume has failed too. */
     CompletableFuture<List<StoredReplica>> loadReplicas() {
         isLoading = true;
@@ -236,6 +243,7 @@ public final class Volume {
                 .thenCompose(openedStore -> {
                     store = openedStore;
                     openedStore.setReloadListener(this::markFailed);
+                    openedStore.setDamageListener(damageListener);
                     return openedStore.loadReplicas();
                 })
                 .thenCompose(replicas -> isFailed

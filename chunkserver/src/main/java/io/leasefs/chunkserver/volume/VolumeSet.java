@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,7 @@ public final class VolumeSet {
     private final List<Runnable> healthListeners = new ArrayList<>();
     private final List<Consumer<Volume>> stallListeners = new ArrayList<>();
     private ReturnListener returnListener = _ -> CompletableFuture.completedFuture(null);
+    private BiConsumer<StoredReplica, IOException> damageListener = (_, _) -> {};
 
     /** A placeholder for every volume that was replaced, whose replicas a late callback may still name. */
     private volatile @Nullable Volume replacedVolume;
@@ -106,6 +108,11 @@ public final class VolumeSet {
     public void limitReplicaCount(LongSupplier counter, long maxCount) {
         replicaCounter = counter;
         maxReplicaCount = maxCount;
+    }
+
+    /** Sets what runs when a store's background work cannot read a replica. */
+    public void setDamageListener(BiConsumer<StoredReplica, IOException> listener) {
+        damageListener = listener;
     }
 
     public void setReturnListener(ReturnListener listener) {
@@ -262,6 +269,8 @@ public final class VolumeSet {
             }
             if (!volume.isFailed()) {
                 addJournalUsage(usage, volume);
+                usage.setUnmigratedBytes(
+                        usage.getUnmigratedBytes() + volume.getStore().getUnmigratedBytes());
             }
             // A failing disk adds no capacity: it would appear full, and the leader would purge the trash.
             if (volume.isHealthy()) {
@@ -312,7 +321,9 @@ public final class VolumeSet {
     }
 
     Volume createVolume(AttachedDisk device) {
-        return new Volume(loop, device, stores, this::handleChange, this::notifyHealthListeners);
+        var volume = new Volume(loop, device, stores, this::handleChange, this::notifyHealthListeners);
+        volume.setDamageListener((replica, cause) -> damageListener.accept(replica, cause));
+        return volume;
     }
 
     /** Puts the loaded {@code volume}, which holds {@code replicas}, in the position of {@code failedVolume}. */

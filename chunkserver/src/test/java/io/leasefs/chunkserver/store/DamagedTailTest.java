@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import io.leasefs.chunkserver.TestPackets;
-import io.leasefs.chunkserver.store.file.FileReplicaStoreTest.FileStoreType;
-import io.leasefs.chunkserver.store.log.LogReplicaStoreTest.LogStoreType;
 import io.leasefs.protocol.PacketHeader;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.disk.Disk;
@@ -75,18 +73,18 @@ final class DamagedTailTest {
     private int endPosition;
 
     static Stream<Arguments> listStoresAndPayloads() {
-        return Stream.of(StoreType.values())
-                .flatMap(storeType -> Stream.of(Payload.values()).map(payload -> Arguments.of(storeType, payload)));
+        return Stream.of(DiskFormat.values())
+                .flatMap(format -> Stream.of(Payload.values()).map(payload -> Arguments.of(format, payload)));
     }
 
     @ParameterizedTest
     @MethodSource("listStoresAndPayloads")
-    void reportsAnyDamagedByteOfLastWrite(StoreType storeType, Payload payload) throws IOException {
-        writeReplica(storeType, payload.createBytes());
+    void reportsAnyDamagedByteOfLastWrite(DiskFormat format, Payload payload) throws IOException {
+        writeReplica(format, payload.createBytes());
 
         List<String> unnoticedErrors = new ArrayList<>();
         for (int position = writePosition; position < endPosition; position++) {
-            boolean isPayload = position >= packetPosition + Packets.HEADER_BYTES;
+            boolean isPayload = position >= packetPosition + Packets.getHeaderLength(epoch);
             for (int mask : isPayload ? new int[] {ERROR_MASKS[position % ERROR_MASKS.length]} : ERROR_MASKS) {
                 if (loadWithBytes(position, (byte) (storedBytes[position] ^ mask))
                                 .getDamage()
@@ -102,19 +100,19 @@ final class DamagedTailTest {
     /** The damaged length makes the table include a sector of the payload that is zero. */
     @Test
     void reportsDamagedTableLengthBeforeZeroSectorOfPayload() throws IOException {
-        writeReplica(StoreType.LOG, Payload.RANDOM.createBytes());
+        writeReplica(DiskFormat.LOG, Payload.RANDOM.createBytes());
         byte[] payload = Payload.RANDOM.createBytes();
-        int sectorIndex = writePosition + SECTOR_BYTES - packetPosition - Packets.HEADER_BYTES;
+        int sectorIndex = writePosition + SECTOR_BYTES - packetPosition - Packets.VERSION_1_HEADER_BYTES;
         Arrays.fill(payload, sectorIndex, sectorIndex + SECTOR_BYTES, (byte) 0);
-        writeReplica(StoreType.LOG, payload);
+        writeReplica(DiskFormat.LOG, payload);
 
         assertThat(loadWithBytes(writePosition + 6, (byte) 4).getDamage()).isNotNull();
     }
 
     @ParameterizedTest
-    @EnumSource(StoreType.class)
-    void reportsOverwrittenHeaderWhoseLengthExceedsTheFile(StoreType storeType) throws IOException {
-        writeReplica(storeType, Payload.RANDOM.createBytes());
+    @EnumSource(DiskFormat.class)
+    void reportsOverwrittenHeaderWhoseLengthExceedsTheFile(DiskFormat format) throws IOException {
+        writeReplica(format, Payload.RANDOM.createBytes());
         ByteBuffer header = ByteBuffer.wrap(createRandomBytes(Packets.HEADER_BYTES));
         header.putInt(4, 2 * LAST_PAYLOAD_BYTES);
 
@@ -122,9 +120,9 @@ final class DamagedTailTest {
     }
 
     @ParameterizedTest
-    @EnumSource(StoreType.class)
-    void reportsDamagedPacketBeforeTornOne(StoreType storeType) throws IOException {
-        writeReplica(storeType, Payload.RANDOM.createBytes());
+    @EnumSource(DiskFormat.class)
+    void reportsDamagedPacketBeforeTornOne(DiskFormat format) throws IOException {
+        writeReplica(format, Payload.RANDOM.createBytes());
         // The first payload gets two damaged bytes, and the last packet loses its end.
         int position = Bytes.indexOf(storedBytes, createRandomBytes(FIRST_PAYLOAD_BYTES));
         byte[] bytes = Arrays.copyOfRange(storedBytes, position, endPosition);
@@ -136,9 +134,9 @@ final class DamagedTailTest {
     }
 
     @ParameterizedTest
-    @EnumSource(StoreType.class)
-    void neverReportsUnwrittenSectorOfLastWriteAsSynced(StoreType storeType) throws IOException {
-        writeReplica(storeType, Payload.RANDOM.createBytes());
+    @EnumSource(DiskFormat.class)
+    void neverReportsUnwrittenSectorOfLastWriteAsSynced(DiskFormat format) throws IOException {
+        writeReplica(format, Payload.RANDOM.createBytes());
 
         for (int position = writePosition; position < endPosition; ) {
             int length = Math.min(SECTOR_BYTES - position % SECTOR_BYTES, endPosition - position);
@@ -157,13 +155,13 @@ final class DamagedTailTest {
     }
 
     @ParameterizedTest
-    @EnumSource(StoreType.class)
-    void reportsFlushPointOfDamagedEmptyPacket(StoreType storeType) throws IOException {
-        UnsealedReplica replica = createReplica(storeType);
+    @EnumSource(DiskFormat.class)
+    void reportsFlushPointOfDamagedEmptyPacket(DiskFormat format) throws IOException {
+        UnsealedReplica replica = createReplica(format);
         appendPacket(replica, createRandomBytes(FIRST_PAYLOAD_BYTES), false);
         byte[] emptyPacket = appendPacket(replica, new byte[0], true);
         appendPacket(replica, createRandomBytes(LAST_PAYLOAD_BYTES), false);
-        locatePacket(storeType, emptyPacket);
+        locatePacket(format, emptyPacket);
 
         UnsealedReplica loaded = loadWithBytes(packetPosition, (byte) ~storedBytes[packetPosition]);
 
@@ -178,8 +176,9 @@ final class DamagedTailTest {
         return bytes;
     }
 
-    private UnsealedReplica createReplica(StoreType storeType) {
-        fixture = new StoreFixture(storeType == StoreType.LOG ? new LogStoreType() : new FileStoreType(), 1, null);
+    private UnsealedReplica createReplica(DiskFormat format) {
+        fixture = format.createFixture(1);
+        epoch = format == DiskFormat.LOG ? Packets.NO_EPOCH : epoch;
         ReplicaHeader header = StoreFixture.HEADER;
         return fixture.waitFor(fixture.store.createReplica(new ReplicaHeader(
                 header.chunkId(), header.version(), epoch, header.attempt(), header.pipelineId(), false)));
@@ -187,9 +186,8 @@ final class DamagedTailTest {
 
     @ParameterizedTest
     @CsvSource({"LOG, false", "LOG, true", "FILE, false", "FILE, true"})
-    void ignoresPacketInPayloadOfPacketWithAnyDamagedByte(StoreType storeType, boolean hasNextPacket)
-            throws IOException {
-        writeNestedPacket(storeType, hasNextPacket);
+    void ignoresPacketInPayloadOfPacketWithAnyDamagedByte(DiskFormat format, boolean hasNextPacket) throws IOException {
+        writeNestedPacket(format, hasNextPacket);
 
         for (int position = packetPosition; position < endPosition; position++) {
             for (int mask : ERROR_MASKS) {
@@ -209,14 +207,14 @@ final class DamagedTailTest {
         "LOG, 0, 42330, false", "FILE, 0, 42330, false"
     })
     void findsPacketsAfterLengthWithTwoDamagedBytes(
-            StoreType storeType, int payloadBytes, int statedLength, boolean isNextPacketDamaged) throws IOException {
-        UnsealedReplica replica = createReplica(storeType);
+            DiskFormat format, int payloadBytes, int statedLength, boolean isNextPacketDamaged) throws IOException {
+        UnsealedReplica replica = createReplica(format);
         appendPacket(replica, createRandomBytes(FIRST_PAYLOAD_BYTES), false);
         byte[] damagedPacket = appendPacket(replica, createRandomBytes(payloadBytes), true);
         byte[] nextPacket = appendPacket(replica, createRandomBytes(LAST_PAYLOAD_BYTES), true);
         long lastOffset = replica.getDurable().getEndOffset();
         byte[] lastPacket = appendPacket(replica, createRandomBytes(LAST_PAYLOAD_BYTES), true);
-        locatePacket(storeType, damagedPacket);
+        locatePacket(format, damagedPacket);
         ByteBuffer.wrap(storedBytes).putShort(packetPosition + Packets.LENGTH_INDEX + 1, (short) statedLength);
         if (isNextPacketDamaged) {
             storedBytes[Bytes.indexOf(storedBytes, nextPacket)] ^= 1;
@@ -241,13 +239,14 @@ final class DamagedTailTest {
     }
 
     @ParameterizedTest
-    @EnumSource(StoreType.class)
-    void ignoresPacketInPayloadOfTornWriteWithTwoPackets(StoreType storeType) throws IOException {
-        writeNestedPacket(storeType, true);
-        int nestedEndPosition = packetPosition + 2 * Packets.HEADER_BYTES + 4;
-        int nextPosition = Bytes.indexOf(storedBytes, createRandomBytes(LAST_PAYLOAD_BYTES)) - Packets.HEADER_BYTES;
+    @EnumSource(DiskFormat.class)
+    void ignoresPacketInPayloadOfTornWriteWithTwoPackets(DiskFormat format) throws IOException {
+        writeNestedPacket(format, true);
+        int headerBytes = Packets.getHeaderLength(epoch);
+        int nestedEndPosition = packetPosition + 2 * headerBytes + 4;
+        int nextPosition = Bytes.indexOf(storedBytes, createRandomBytes(LAST_PAYLOAD_BYTES)) - headerBytes;
         Arrays.fill(storedBytes, nestedEndPosition, endPosition, (byte) 0);
-        Arrays.fill(storedBytes, nextPosition, nextPosition + Packets.HEADER_BYTES + LAST_PAYLOAD_BYTES, (byte) 0);
+        Arrays.fill(storedBytes, nextPosition, nextPosition + headerBytes + LAST_PAYLOAD_BYTES, (byte) 0);
 
         assertThat(loadWithBytes(0, storedBytes).getDamage())
                 .satisfiesAnyOf(
@@ -263,12 +262,12 @@ final class DamagedTailTest {
     })
     void reportsAcknowledgedFlushPointAfterHole(int payloadBytes, int zeroIndex, boolean isAcknowledged)
             throws IOException {
-        UnsealedReplica replica = createReplica(StoreType.FILE);
+        UnsealedReplica replica = createReplica(DiskFormat.FILE);
         appendPacket(replica, createRandomBytes(FIRST_PAYLOAD_BYTES), true);
         byte[] damagedPacket = appendPacket(replica, createRandomBytes(payloadBytes), true);
         acknowledgedFlushPoint = (long) FIRST_PAYLOAD_BYTES + (isAcknowledged ? payloadBytes : 0);
         appendPacket(replica, createRandomBytes(LAST_PAYLOAD_BYTES), true);
-        locatePacket(StoreType.FILE, damagedPacket);
+        locatePacket(DiskFormat.FILE, damagedPacket);
 
         UnsealedReplica loaded = loadWithBytes(packetPosition + zeroIndex, new byte[SECTOR_BYTES]);
 
@@ -277,13 +276,12 @@ final class DamagedTailTest {
         assertThat(loaded.getDamage().getUnsyncedHoleCount()).isOne();
     }
 
-    @ParameterizedTest
-    @EnumSource(StoreType.class)
-    void reportsAcknowledgedFlushPointOfIntactHeaderBeforeInvalidPayload(StoreType storeType) throws IOException {
-        UnsealedReplica replica = createReplica(storeType);
+    @Test
+    void reportsAcknowledgedFlushPointOfIntactHeaderBeforeInvalidPayload() throws IOException {
+        UnsealedReplica replica = createReplica(DiskFormat.FILE);
         appendPacket(replica, createRandomBytes(FIRST_PAYLOAD_BYTES), true);
         acknowledgedFlushPoint = FIRST_PAYLOAD_BYTES;
-        locatePacket(storeType, appendPacket(replica, createRandomBytes(LAST_PAYLOAD_BYTES), true));
+        locatePacket(DiskFormat.FILE, appendPacket(replica, createRandomBytes(LAST_PAYLOAD_BYTES), true));
 
         UnsealedReplica loaded = loadWithBytes(endPosition - SECTOR_BYTES, new byte[SECTOR_BYTES]);
 
@@ -293,7 +291,7 @@ final class DamagedTailTest {
     /** A later batch of the log proves the sync of the first hole only. */
     @Test
     void countsOnlyHolesThatAreNotKnownToBeSynced() throws IOException {
-        UnsealedReplica replica = createReplica(StoreType.LOG);
+        UnsealedReplica replica = createReplica(DiskFormat.LOG);
         byte[] syncedPacket = appendPacket(replica, createRandomBytes(FIRST_PAYLOAD_BYTES), true);
         appendPacket(replica, createRandomBytes(LAST_PAYLOAD_BYTES), true);
         long offset = replica.getDurable().getEndOffset();
@@ -302,7 +300,7 @@ final class DamagedTailTest {
                 Unpooled.wrappedBuffer(unsyncedPacket, encodePacket(offset + 10, createRandomBytes(20), true)),
                 fixture);
         fixture.waitUntil(() -> replica.getDurable().getEndOffset() == offset + 30);
-        locatePacket(StoreType.LOG, syncedPacket);
+        locatePacket(DiskFormat.LOG, syncedPacket);
         storedBytes[packetPosition] ^= 1;
         storedBytes[Bytes.indexOf(storedBytes, unsyncedPacket)] ^= 1;
 
@@ -314,9 +312,9 @@ final class DamagedTailTest {
 
     @ParameterizedTest
     @CsvSource({"LOG, false", "LOG, true", "FILE, false", "FILE, true"})
-    void neverReturnsNestedPacketOfVersion1(StoreType storeType, boolean hasNextPacket) throws IOException {
+    void neverReturnsNestedPacketOfVersion1(DiskFormat format, boolean hasNextPacket) throws IOException {
         epoch = Packets.NO_EPOCH;
-        writeNestedPacket(storeType, hasNextPacket);
+        writeNestedPacket(format, hasNextPacket);
         assertNestedPacketIsIgnored(loadWithBytes(packetPosition, new byte[Packets.VERSION_1_HEADER_BYTES]));
 
         for (int position = packetPosition; position < endPosition; position++) {
@@ -332,14 +330,14 @@ final class DamagedTailTest {
     /** Each packet in turn loses its header or one bit of it, while the last packet is intact or torn. */
     @ParameterizedTest
     @CsvSource({"LOG, 700", "FILE, 700", "FILE, 20000", "FILE, 65536"})
-    void findsEveryIntactPacketOfVersion1(StoreType storeType, int payloadBytes) throws IOException {
+    void findsEveryIntactPacketOfVersion1(DiskFormat format, int payloadBytes) throws IOException {
         epoch = Packets.NO_EPOCH;
-        UnsealedReplica replica = createReplica(storeType);
+        UnsealedReplica replica = createReplica(format);
         List<byte[]> packets = new ArrayList<>();
         for (int length : new int[] {payloadBytes, payloadBytes - 1, 0, payloadBytes - 2, payloadBytes - 3}) {
             packets.add(appendPacket(replica, createRandomBytes(length), true));
         }
-        locatePacket(storeType, appendPacket(replica, createRandomBytes(LAST_PAYLOAD_BYTES), true));
+        locatePacket(format, appendPacket(replica, createRandomBytes(LAST_PAYLOAD_BYTES), true));
 
         for (int tornBytes : new int[] {0, SECTOR_BYTES, endPosition - packetPosition}) {
             for (byte[] damagedPacket : packets) {
@@ -376,12 +374,12 @@ final class DamagedTailTest {
         byte[] content = Bytes.concat(IntStream.range(0, 200)
                 .mapToObj(index -> encodePacket(1000L * index, createRandomBytes(1000), true))
                 .toArray(byte[][]::new));
-        UnsealedReplica replica = createReplica(StoreType.FILE);
+        UnsealedReplica replica = createReplica(DiskFormat.FILE);
         int length = Packets.MAX_PAYLOAD_BYTES;
         appendPacket(replica, Arrays.copyOfRange(content, 0, length), false);
         byte[] damagedPacket = appendPacket(replica, Arrays.copyOfRange(content, length, 2 * length), false);
         appendPacket(replica, Arrays.copyOfRange(content, 2 * length, 3 * length), true);
-        locatePacket(StoreType.FILE, damagedPacket);
+        locatePacket(DiskFormat.FILE, damagedPacket);
 
         UnsealedReplica loaded = loadWithBytes(packetPosition, new byte[Packets.VERSION_1_HEADER_BYTES]);
 
@@ -393,7 +391,7 @@ final class DamagedTailTest {
     @Test
     void reportsSkippedPacketOfVersion1() throws IOException {
         epoch = Packets.NO_EPOCH;
-        writeNestedPacket(StoreType.FILE, false);
+        writeNestedPacket(DiskFormat.FILE, false);
 
         ReplicaDamage damage = loadWithBytes(packetPosition, new byte[Packets.VERSION_1_HEADER_BYTES])
                 .getDamage();
@@ -414,7 +412,7 @@ final class DamagedTailTest {
 
     @Test
     void ignoresPacketInPayloadOfPacketThatIsCutShort() throws IOException {
-        writeNestedPacket(StoreType.FILE, false);
+        writeNestedPacket(DiskFormat.FILE, false);
         try (DiskFile file = fixture.simulatedDisk.mountDisk().openFile(path)) {
             file.truncate(endPosition - 1);
             file.sync();
@@ -428,17 +426,17 @@ final class DamagedTailTest {
 
     @Test
     void ignoresPacketInPayloadOfPacketWithDestroyedHeader() throws IOException {
-        writeNestedPacket(StoreType.FILE, true);
+        writeNestedPacket(DiskFormat.FILE, true);
 
         assertNestedPacketIsIgnored(loadWithBytes(packetPosition, new byte[Packets.HEADER_BYTES]));
     }
 
     @Test
     void ignoresForgedPacketOfOwnEpochAfterDamageToOuterHeader() throws IOException {
-        UnsealedReplica replica = createReplica(StoreType.FILE);
+        UnsealedReplica replica = createReplica(DiskFormat.FILE);
         appendPacket(replica, createRandomBytes(FIRST_PAYLOAD_BYTES), false);
         byte[] forgedPacket = encodePacket(FIRST_PAYLOAD_BYTES, createRandomBytes(4), true);
-        locatePacket(StoreType.FILE, appendPacket(replica, forgedPacket, true));
+        locatePacket(DiskFormat.FILE, appendPacket(replica, forgedPacket, true));
 
         assertNestedPacketIsIgnored(loadWithBytes(packetPosition, new byte[Packets.HEADER_BYTES]));
     }
@@ -446,11 +444,11 @@ final class DamagedTailTest {
     /** A reader sees stored tags, and can build another payload with the same CRC32C. */
     @Test
     void ignoresStoredPacketThatIsRepeatedInPayload() throws IOException {
-        UnsealedReplica replica = createReplica(StoreType.FILE);
+        UnsealedReplica replica = createReplica(DiskFormat.FILE);
         appendPacket(replica, createRandomBytes(FIRST_PAYLOAD_BYTES), false);
         byte[] storedPacket = appendPacket(replica, createRandomBytes(4), true);
         appendPacket(replica, storedPacket, true);
-        locatePacket(StoreType.FILE, storedPacket);
+        locatePacket(DiskFormat.FILE, storedPacket);
 
         assertNestedPacketIsIgnored(
                 loadWithBytes(packetPosition, new byte[storedPacket.length + Packets.HEADER_BYTES]));
@@ -459,12 +457,12 @@ final class DamagedTailTest {
     @Test
     void reportsEveryIntactExtentOfHeavilyDamagedReplica() throws IOException {
         int holeCount = 100;
-        UnsealedReplica replica = createReplica(StoreType.FILE);
+        UnsealedReplica replica = createReplica(DiskFormat.FILE);
         byte[] firstPacket = appendPacket(replica, createRandomBytes(FIRST_PAYLOAD_BYTES), true);
         for (int index = 1; index < 2 * holeCount; index++) {
             appendPacket(replica, createRandomBytes(FIRST_PAYLOAD_BYTES), true);
         }
-        locatePacket(StoreType.FILE, firstPacket);
+        locatePacket(DiskFormat.FILE, firstPacket);
         for (int index = 0; index < holeCount; index++) {
             storedBytes[packetPosition + 2 * index * firstPacket.length + Packets.HEADER_BYTES] ^= 1;
         }
@@ -477,7 +475,7 @@ final class DamagedTailTest {
     void reportsEveryIntactExtentOfChunkWithMostPackets() throws IOException {
         int holeCount = Packets.MAX_CHUNK_PACKET_COUNT / 2;
         int packetBytes = Packets.HEADER_BYTES + 1;
-        UnsealedReplica replica = createReplica(StoreType.FILE);
+        UnsealedReplica replica = createReplica(DiskFormat.FILE);
         ByteBuf packets = Unpooled.wrappedBuffer(new byte[2 * holeCount * packetBytes]);
         for (int offset = 0; offset < 2 * holeCount; offset++) {
             Packets.setHeader(
@@ -485,7 +483,7 @@ final class DamagedTailTest {
         }
         replica.appendPackets(packets.retain(), fixture);
         fixture.waitUntil(() -> replica.getDurable().getEndOffset() == 2L * holeCount);
-        locatePacket(StoreType.FILE, Arrays.copyOf(packets.array(), packetBytes));
+        locatePacket(DiskFormat.FILE, Arrays.copyOf(packets.array(), packetBytes));
         for (int offset = 0; offset < 2 * holeCount; offset += 2) {
             packets.setByte(offset * packetBytes + Packets.HEADER_BYTES, 1);
         }
@@ -496,7 +494,7 @@ final class DamagedTailTest {
 
     /** A write of two packets is torn after two nested ones, of which the second has the outer packet's offset. */
     private void assertTornWriteHasNoLaterExtent(long nestedFileId) throws IOException {
-        UnsealedReplica replica = createReplica(StoreType.FILE);
+        UnsealedReplica replica = createReplica(DiskFormat.FILE);
         appendPacket(replica, createRandomBytes(FIRST_PAYLOAD_BYTES), true);
         int nestedPayloadBytes = Packets.HEADER_BYTES;
         int nestedBytes = Packets.HEADER_BYTES + nestedPayloadBytes;
@@ -510,7 +508,7 @@ final class DamagedTailTest {
         }
         byte[] tornPacket = appendPacket(replica, payload, false);
         byte[] lastPacket = appendPacket(replica, createRandomBytes(LAST_PAYLOAD_BYTES), true);
-        locatePacket(StoreType.FILE, tornPacket);
+        locatePacket(DiskFormat.FILE, tornPacket);
         int tornPosition = packetPosition + Packets.HEADER_BYTES + 2 * nestedBytes;
         Arrays.fill(storedBytes, tornPosition, endPosition + lastPacket.length, (byte) 0);
 
@@ -523,12 +521,12 @@ final class DamagedTailTest {
     /** The empty packet's checksum is always damaged, and the packet after it is always intact. */
     private void assertPacketAfterEmptyPacketIsFound(boolean isLengthDamaged, boolean isLastPacketDamaged)
             throws IOException {
-        UnsealedReplica replica = createReplica(StoreType.FILE);
+        UnsealedReplica replica = createReplica(DiskFormat.FILE);
         appendPacket(replica, createRandomBytes(FIRST_PAYLOAD_BYTES), false);
         byte[] emptyPacket = appendPacket(replica, new byte[0], true);
         appendPacket(replica, createRandomBytes(LAST_PAYLOAD_BYTES), true);
         byte[] lastPacket = appendPacket(replica, createRandomBytes(LAST_PAYLOAD_BYTES), true);
-        locatePacket(StoreType.FILE, emptyPacket);
+        locatePacket(DiskFormat.FILE, emptyPacket);
         storedBytes[packetPosition] ^= 1;
         if (isLengthDamaged) {
             ByteBuffer.wrap(storedBytes).putShort(packetPosition + Packets.LENGTH_INDEX + 1, (short) (1 << 14));
@@ -546,8 +544,8 @@ final class DamagedTailTest {
     }
 
     /** The second packet's payload starts with an intact packet of the same file, lease and offset. */
-    private void writeNestedPacket(StoreType storeType, boolean hasNextPacket) {
-        UnsealedReplica replica = createReplica(storeType);
+    private void writeNestedPacket(DiskFormat format, boolean hasNextPacket) {
+        UnsealedReplica replica = createReplica(format);
         appendPacket(replica, createRandomBytes(FIRST_PAYLOAD_BYTES), false);
         byte[] payload = createRandomBytes(Packets.HEADER_BYTES + 8);
         Packets.setHeader(
@@ -558,7 +556,7 @@ final class DamagedTailTest {
         if (hasNextPacket) {
             appendPacket(replica, createRandomBytes(LAST_PAYLOAD_BYTES), true);
         }
-        locatePacket(storeType, packet);
+        locatePacket(format, packet);
     }
 
     private static void assertNestedPacketIsIgnored(UnsealedReplica replica) {
@@ -567,10 +565,10 @@ final class DamagedTailTest {
                 .noneMatch(extent -> extent.getStartOffset() == FIRST_PAYLOAD_BYTES);
     }
 
-    private void writeReplica(StoreType storeType, byte[] lastPayload) {
-        UnsealedReplica replica = createReplica(storeType);
+    private void writeReplica(DiskFormat format, byte[] lastPayload) {
+        UnsealedReplica replica = createReplica(format);
         appendPacket(replica, createRandomBytes(FIRST_PAYLOAD_BYTES), false);
-        locatePacket(storeType, appendPacket(replica, lastPayload, true));
+        locatePacket(format, appendPacket(replica, lastPayload, true));
     }
 
     /** Returns the bytes of the packet, once it is durable. */
@@ -600,7 +598,7 @@ final class DamagedTailTest {
     }
 
     /** Stops the store, and takes a snapshot of its disk. */
-    private void locatePacket(StoreType storeType, byte[] packet) {
+    private void locatePacket(DiskFormat format, byte[] packet) {
         fixture.host.cutPower();
         snapshot = fixture.simulatedDisk.takeSnapshot();
         path = fixture.simulatedDisk.listFileSizes().keySet().stream()
@@ -609,7 +607,7 @@ final class DamagedTailTest {
                 .orElseThrow();
         storedBytes = fixture.simulatedDisk.readFile(path);
         packetPosition = Bytes.indexOf(storedBytes, packet);
-        writePosition = packetPosition - (storeType == StoreType.LOG ? packetPosition % Disk.BLOCK_BYTES : 0);
+        writePosition = packetPosition - (format == DiskFormat.LOG ? packetPosition % Disk.BLOCK_BYTES : 0);
         endPosition = packetPosition + packet.length;
     }
 

@@ -5,14 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leasefs.chunkserver.TestPackets;
 import io.leasefs.chunkserver.disk.LocalDisk;
 import io.leasefs.chunkserver.store.file.FileReplicaStoreTest;
-import io.leasefs.chunkserver.store.log.LogReplicaStoreTest;
 import io.leasefs.protocol.disk.AttachedDisk;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.transport.EventLoopPool;
 import io.leasefs.protocol.wire.Progress;
 import io.netty.buffer.PooledByteBufAllocator;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +28,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Reads race with appends, seals, deletions and compaction, on real threads and a real directory. The simulator runs
+ * Reads race with appends, seals and deletions, on real threads and a real directory. The simulator runs
  * one task at a time, and has no page cache that a direct write could leave stale.
  */
 @Timeout(180)
@@ -52,18 +50,11 @@ final class StoreConcurrencyTest {
     Path directory;
 
     @Test
-    void logStoreServesEveryLiveReplicaThroughCompaction() throws Exception {
-        // The first segment holds packets of deleted replicas and of chunk 0, which is kept, so compaction frees it.
-        runWorkload(new LogReplicaStoreTest.LogStoreType(), directory.resolve("log/1.segment"));
-    }
-
-    @Test
     void fileStoreServesEveryLiveReplicaThroughRenames() throws Exception {
-        runWorkload(new FileReplicaStoreTest().getStoreType(), null);
+        runWorkload(new FileReplicaStoreTest().getStoreType());
     }
 
-    /** @param reclaimedFile if not null, the reads continue until the store has deleted this file */
-    private void runWorkload(StoreFixture.StoreType storeType, Path reclaimedFile) throws Exception {
+    private void runWorkload(StoreFixture.StoreType storeType) throws Exception {
         var disk = new LocalDisk(directory);
         storeType.formatStore(disk);
         try (ExecutorService diskThreads = Executors.newFixedThreadPool(4);
@@ -87,9 +78,6 @@ final class StoreConcurrencyTest {
                 for (Future<?> writer : writers) {
                     writer.get();
                 }
-                while (reclaimedFile != null && Files.exists(reclaimedFile) && uncaughtErrors.isEmpty()) {
-                    Thread.sleep(10);
-                }
                 verifyLiveReplicas();
             } finally {
                 isFinished = true;
@@ -101,7 +89,7 @@ final class StoreConcurrencyTest {
         }
     }
 
-    /** Keeps one replica in four, sealed and fenced ones in turn, so that every segment becomes sparse. */
+    /** Keeps one replica in four, sealed and fenced ones in turn. */
     private void writeReplicas(ReplicaStore store, int firstChunkIndex) {
         var random = new SplittableRandom(firstChunkIndex);
         for (int chunkIndex = firstChunkIndex; chunkIndex < firstChunkIndex + REPLICAS_PER_WRITER; chunkIndex++) {

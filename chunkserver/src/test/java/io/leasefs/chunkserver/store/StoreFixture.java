@@ -73,6 +73,10 @@ public final class StoreFixture implements AppendListener {
 
     /** Cuts the power, if it is on, and returns the new store's inventory. */
     public List<StoredReplica> restartStore() {
+        return waitFor(startLoad());
+    }
+
+    public CompletableFuture<List<StoredReplica>> startLoad() {
         if (host.isRunning()) {
             host.cutPower();
         }
@@ -81,7 +85,7 @@ public final class StoreFixture implements AppendListener {
                 ? new AttachedDisk(localDisk, process.createWorkerPool(1_000_000))
                 : simulatedDisk.attachDisk(process);
         store = storeType.createStore(process.createLoop(), process.getAllocator(), disk);
-        return waitFor(store.loadReplicas());
+        return store.loadReplicas();
     }
 
     public <T extends StoredReplica> T restartWithOneReplica(Class<T> expectedType) {
@@ -157,14 +161,6 @@ public final class StoreFixture implements AppendListener {
         return simulatedDisk.listFileSizes().keySet().stream()
                 .filter(path -> path.startsWith("replicas/"))
                 .toList();
-    }
-
-    public long sumSegmentBytes() {
-        return simulatedDisk.listFileSizes().entrySet().stream()
-                .filter(file ->
-                        file.getKey().endsWith(".segment") || file.getKey().endsWith(".replica"))
-                .mapToLong(Map.Entry::getValue)
-                .sum();
     }
 
     public List<Map.Entry<String, Integer>> listSegments() {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import io.leasefs.chunkserver.store.file.FileReplicaStoreTest.FileStoreType;
-import io.leasefs.chunkserver.store.log.LogReplicaStoreTest.LogStoreType;
 import io.leasefs.protocol.disk.AttachedDisk;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.ResourceLimitException;
@@ -15,8 +14,7 @@ import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.api.Test;
 
 /** Syncs that fail, because of the device or for lack of a file descriptor. */
 final class SyncFailureTest {
@@ -24,11 +22,10 @@ final class SyncFailureTest {
 
     private boolean lacksDescriptors;
 
-    @ParameterizedTest
-    @EnumSource(StoreType.class)
-    void claimsNoByteOfFailedSyncAfterCrashBeforeItsTruncation(StoreType storeType) {
+    @Test
+    void claimsNoByteOfFailedSyncAfterCrashBeforeItsTruncation() {
         for (int seed = 0; seed < 40; seed++) {
-            var fixture = new StoreFixture(new LimitedStoreType(storeType), seed, null);
+            var fixture = new StoreFixture(new LimitedStoreType(), seed, null);
             UnsealedReplica replica = fixture.createReplica();
             fixture.appendRange(replica, 0, FLUSH_BYTES);
             var firstProcess = fixture.process;
@@ -49,10 +46,9 @@ final class SyncFailureTest {
         }
     }
 
-    @ParameterizedTest
-    @EnumSource(StoreType.class)
-    void fencesOnceDirectorySyncGetsItsDescriptor(StoreType storeType) {
-        var fixture = new StoreFixture(new LimitedStoreType(storeType), 1, null);
+    @Test
+    void fencesOnceDirectorySyncGetsItsDescriptor() {
+        var fixture = new StoreFixture(new LimitedStoreType(), 1, null);
         fixture.createReplica();
         UnsealedReplica replica = fixture.restartWithOneReplica(UnsealedReplica.class);
         lacksDescriptors = true;
@@ -73,11 +69,7 @@ final class SyncFailureTest {
 
     /** A store whose directory syncs fail while {@code lacksDescriptors} is set. */
     private final class LimitedStoreType implements StoreFixture.StoreType {
-        private final StoreFixture.StoreType delegate;
-
-        LimitedStoreType(StoreType storeType) {
-            delegate = storeType == StoreType.LOG ? new LogStoreType() : new FileStoreType();
-        }
+        private final StoreFixture.StoreType delegate = new FileStoreType();
 
         @Override
         public void formatStore(Disk disk) throws IOException {

@@ -4,8 +4,7 @@ import static io.leasefs.chunkserver.store.StoreFixture.verifyRange;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import io.leasefs.chunkserver.store.file.FileReplicaStoreTest.FileStoreType;
-import io.leasefs.chunkserver.store.log.LogReplicaStoreTest.LogStoreType;
+import io.leasefs.chunkserver.store.migration.LogWriter;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
@@ -33,15 +32,15 @@ final class UnreadableSectorTest {
     private StoreFixture fixture;
 
     @ParameterizedTest
-    @EnumSource(StoreType.class)
-    void reportsOnlyOwnerOfAnyUnreadableSector(StoreType storeType) throws IOException {
-        writeReplicas(storeType);
+    @EnumSource(DiskFormat.class)
+    void reportsOnlyOwnerOfAnyUnreadableSector(DiskFormat format) throws IOException {
+        writeReplicas(format);
         int damagedCount = 0;
         for (Map.Entry<String, Integer> file :
                 fixture.simulatedDisk.listFileSizes().entrySet()) {
             int sizeBytes = file.getKey().endsWith("spare") ? 1 : file.getValue();
             for (int position = 0; position < sizeBytes; position += SECTOR_BYTES) {
-                writeReplicas(storeType);
+                writeReplicas(format);
                 fixture.simulatedDisk.makeSectorUnreadable(file.getKey(), position);
 
                 List<Integer> damagedIndexes = restartAndListDamage();
@@ -59,10 +58,10 @@ final class UnreadableSectorTest {
 
     @Test
     void restoresDamagedTableFromItsCopy() throws IOException {
-        writeReplicas(StoreType.LOG);
+        writeReplicas(DiskFormat.LOG);
         int batchBytes;
         for (int position = 0; position < getLastBatchPosition(); position += batchBytes) {
-            writeReplicas(StoreType.LOG);
+            writeReplicas(DiskFormat.LOG);
             ByteBuffer segment = ByteBuffer.wrap(fixture.simulatedDisk.readFile(SEGMENT_PATH));
             int contentBytes = 3 * Integer.BYTES + segment.getInt(position + 4) + segment.getInt(position + 8);
             batchBytes = Math.ceilDiv(contentBytes, Disk.BLOCK_BYTES) * Disk.BLOCK_BYTES;
@@ -75,7 +74,7 @@ final class UnreadableSectorTest {
     @Test
     void neverTakesDamagedLastTableForTornWrite() throws IOException {
         for (int index = 0; index < 400; index++) {
-            writeReplicas(StoreType.LOG, index);
+            writeReplicas(DiskFormat.LOG, index);
             fixture.simulatedDisk.flipBit(SEGMENT_PATH, getLastBatchPosition() + index % 40);
 
             assertThat(restartAndListDamage()).as("index %d", index).contains(REPLICA_COUNT - 1);
@@ -84,11 +83,11 @@ final class UnreadableSectorTest {
 
     @Test
     void shortensNoReplicaSilentlyWhenAdjacentTablesAreLost() throws IOException {
-        writeReplicas(StoreType.LOG);
+        writeReplicas(DiskFormat.LOG);
         // The loss of a replica's creation makes it absent, so the damage starts after those batches.
         int firstPosition = REPLICA_COUNT * Disk.BLOCK_BYTES;
         for (int position = firstPosition; position < getLastBatchPosition(); position += Disk.BLOCK_BYTES) {
-            writeReplicas(StoreType.LOG);
+            writeReplicas(DiskFormat.LOG);
             fixture.simulatedDisk.makeSectorUnreadable(SEGMENT_PATH, position);
             fixture.simulatedDisk.makeSectorUnreadable(SEGMENT_PATH, position + Disk.BLOCK_BYTES);
 
@@ -96,13 +95,15 @@ final class UnreadableSectorTest {
             fixture.scheduler.runFor(Duration.ofSeconds(5));
 
             assertThat(damagedIndexes).isNotEmpty();
-            assertThat(restartAndListDamage()).as("after a checkpoint").isEqualTo(damagedIndexes);
+            assertThat(restartAndListDamage())
+                    .as("after the migration has started")
+                    .isEqualTo(damagedIndexes);
         }
     }
 
     @Test
     void servesPacketsAfterLostAppend() throws IOException {
-        fixture = new StoreFixture(new LogStoreType(), 1, null);
+        fixture = DiskFormat.LOG.createFixture(1);
         UnsealedReplica replica = fixture.createReplica();
         for (int offset = 0; offset < 80_000; offset += 10_000) {
             int endOffset = offset + 10_000;
@@ -122,7 +123,7 @@ final class UnreadableSectorTest {
     @Test
     void reportsNoDamageAfterPowerLossDuringAppend() {
         for (int seed = 0; seed < 300; seed++) {
-            fixture = new StoreFixture(new LogStoreType(), seed, null);
+            fixture = DiskFormat.LOG.createFixture(seed);
             List<UnsealedReplica> replicas = createReplicas(60);
             var operationCount = new int[1];
             fixture.simulatedDisk.observeOperations(_ -> {
@@ -143,8 +144,8 @@ final class UnreadableSectorTest {
 
     @Test
     void loadsOtherReplicasWhenSegmentCannotBeOpened() throws IOException {
-        writeReplicas(StoreType.LOG);
-        fixture.restartStore();
+        writeReplicas(DiskFormat.LOG);
+        ((LogWriter) fixture.store).writeCheckpoint();
         fixture.appendRange(
                 fixture.waitFor(fixture.store.createReplica(StoreFixture.createHeader(REPLICA_COUNT))),
                 0,
@@ -157,18 +158,20 @@ final class UnreadableSectorTest {
     }
 
     @ParameterizedTest
-    @EnumSource(StoreType.class)
-    void servesPacketsThatWereUnreadableWhenIndexWasRebuilt(StoreType storeType) throws IOException {
-        fixture = new StoreFixture(
-                storeType == StoreType.LOG ? new LogStoreType(CompactionMode.EAGER) : new FileStoreType(), 1, null);
+    @EnumSource(DiskFormat.class)
+    void servesPacketsThatWereUnreadableWhenIndexWasRebuilt(DiskFormat format) throws IOException {
+        fixture = format.createFixture(1);
         UnsealedReplica open = fixture.createReplica();
         fixture.appendRange(open, 0, 200_000);
         fixture.waitFor(open.sealReplica(0, 200_000));
+        if (fixture.store instanceof LogWriter log) {
+            log.moveToDedicatedFile(open);
+        }
         fixture.scheduler.runFor(Duration.ofSeconds(30));
         SealedReplica replica = fixture.restartWithOneReplica(SealedReplica.class);
         fixture.waitFor(replica.markCorrupt());
         String path = fixture.simulatedDisk.listFileSizes().keySet().stream()
-                .filter(name -> name.contains("replicas/"))
+                .filter(name -> name.contains("replicas/") && !name.endsWith(".migrating"))
                 .findFirst()
                 .orElseThrow();
         byte[] storedBytes = fixture.simulatedDisk.readFile(path);
@@ -185,9 +188,9 @@ final class UnreadableSectorTest {
     }
 
     @ParameterizedTest
-    @EnumSource(StoreType.class)
-    void findsPacketsAfterLongUnreadableRange(StoreType storeType) throws IOException {
-        String path = writeOpenReplica(storeType);
+    @EnumSource(DiskFormat.class)
+    void findsPacketsAfterLongUnreadableRange(DiskFormat format) throws IOException {
+        String path = writeOpenReplica(format);
         makeRangeUnreadable(path, 20_000, 120_000);
 
         UnsealedReplica loaded = fixture.restartWithOneReplica(UnsealedReplica.class);
@@ -198,9 +201,9 @@ final class UnreadableSectorTest {
 
     /** A fence verifies a replica that has had a read error, before it answers. */
     @ParameterizedTest
-    @EnumSource(StoreType.class)
-    void findsPacketsBetweenUnreadableRanges(StoreType storeType) {
-        String path = writeOpenReplica(storeType);
+    @EnumSource(DiskFormat.class)
+    void findsPacketsBetweenUnreadableRanges(DiskFormat format) {
+        String path = writeOpenReplica(format);
         makeRangeUnreadable(path, 20_000, 120_000);
         makeRangeUnreadable(path, 250_000, 250_001);
         UnsealedReplica loaded = fixture.restartWithOneReplica(UnsealedReplica.class);
@@ -212,7 +215,7 @@ final class UnreadableSectorTest {
 
     @Test
     void findsSinglePacketInUnreadableReplicaWithRepeatedVerifications() throws IOException {
-        String path = writeOpenReplica(StoreType.FILE, 3_000_000);
+        String path = writeOpenReplica(DiskFormat.FILE, 3_000_000);
         makeAllUnreadableExceptPacket(path, 150);
         UnsealedReplica loaded = fixture.restartWithOneReplica(UnsealedReplica.class);
 
@@ -228,7 +231,7 @@ final class UnreadableSectorTest {
     /** The packet follows about 19,500 unreadable blocks of its replica. */
     @Test
     void findsSinglePacketInLargeUnreadableReplicaWithRepeatedVerifications() {
-        String path = writeOpenReplica(StoreType.FILE, 81_000_000);
+        String path = writeOpenReplica(DiskFormat.FILE, 81_000_000);
         makeAllUnreadableExceptPacket(path, 8000);
         UnsealedReplica loaded = fixture.restartWithOneReplica(UnsealedReplica.class);
 
@@ -241,7 +244,7 @@ final class UnreadableSectorTest {
 
     @Test
     void findsPacketOfSealedReplicaWithoutIndexWithRepeatedReads() throws IOException {
-        writeOpenReplica(StoreType.FILE);
+        writeOpenReplica(DiskFormat.FILE);
         SealedReplica sealed = fixture.waitFor(
                 fixture.restartWithOneReplica(UnsealedReplica.class).sealReplica(0, 300_000));
         fixture.waitFor(sealed.markCorrupt());
@@ -261,13 +264,13 @@ final class UnreadableSectorTest {
                 fixture.simulatedDisk.listFileSizes().get(path) + SECTOR_BYTES);
     }
 
-    private String writeOpenReplica(StoreType storeType) {
-        return writeOpenReplica(storeType, 300_000);
+    private String writeOpenReplica(DiskFormat format) {
+        return writeOpenReplica(format, 300_000);
     }
 
     /** Stores one unsealed replica in packets of 10,000 bytes, and returns the path of the file that has them. */
-    private String writeOpenReplica(StoreType storeType, int lengthBytes) {
-        fixture = new StoreFixture(storeType == StoreType.LOG ? new LogStoreType() : new FileStoreType(), 1, null);
+    private String writeOpenReplica(DiskFormat format, int lengthBytes) {
+        fixture = format.createFixture(1);
         UnsealedReplica replica = fixture.createReplica();
         for (int offset = 0; offset < lengthBytes; offset += 10_000) {
             int endOffset = offset + 10_000;
@@ -292,13 +295,13 @@ final class UnreadableSectorTest {
         }
     }
 
-    private void writeReplicas(StoreType storeType) {
-        writeReplicas(storeType, 1);
+    private void writeReplicas(DiskFormat format) {
+        writeReplicas(format, 1);
     }
 
     /** Each append is one block of a log. The first replica is sealed, and the last batch is an append of the last. */
-    private void writeReplicas(StoreType storeType, long seed) {
-        fixture = new StoreFixture(storeType == StoreType.LOG ? new LogStoreType() : new FileStoreType(), seed, null);
+    private void writeReplicas(DiskFormat format, long seed) {
+        fixture = format.createFixture(seed);
         List<UnsealedReplica> replicas = createReplicas(REPLICA_COUNT);
         for (int offset = 0; offset < REPLICA_BYTES; offset += FLUSH_BYTES) {
             int endOffset = offset + FLUSH_BYTES;
@@ -310,7 +313,6 @@ final class UnreadableSectorTest {
                 }
             }
         }
-        fixture.host.cutPower();
     }
 
     private List<UnsealedReplica> createReplicas(int count) {

@@ -5,9 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leasefs.chunkserver.TestPackets;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.store.AppendListener;
-import io.leasefs.chunkserver.store.CompactionMode;
 import io.leasefs.chunkserver.store.StoreFixture;
-import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.chunkserver.store.UnsealedReplica;
 import io.leasefs.protocol.disk.AttachedDisk;
 import io.leasefs.protocol.runtime.EventLoop;
@@ -27,13 +25,8 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /** A real thread blocks inside a call to a simulated disk. It and the simulation never run at the same time. */
-@ParameterizedClass
-@EnumSource(StoreType.class)
 final class BlockedThreadTest implements AppendListener {
     private final Scheduler scheduler = new Scheduler(1);
     private final SimulatedProcess process =
@@ -45,9 +38,6 @@ final class BlockedThreadTest implements AppendListener {
 
     private final List<String> appendResults = new ArrayList<>();
 
-    @Parameter
-    StoreType storeType;
-
     private Volume volume;
     private UnsealedReplica replica;
     private boolean usesThread;
@@ -55,7 +45,7 @@ final class BlockedThreadTest implements AppendListener {
 
     @BeforeEach
     void loadVolume() throws IOException {
-        StorageFormatter.formatDisks("cluster", List.of(disk.mountDisk()), storeType, scheduler.getRandom());
+        StorageFormatter.formatDisks("cluster", List.of(disk.mountDisk()), scheduler.getRandom());
         AttachedDisk attachedDisk = disk.attachDisk(process);
         var device = new AttachedDisk(
                 attachedDisk.disk(), task -> attachedDisk.writeExecutor().execute(() -> runTask(task)));
@@ -63,12 +53,7 @@ final class BlockedThreadTest implements AppendListener {
                 loop,
                 List.of(device),
                 new ReplicaStores(
-                        loop,
-                        process.getAllocator(),
-                        new JournalDirectory(List.of(device), List.of(), 0),
-                        8,
-                        1 << 20,
-                        CompactionMode.LAZY));
+                        loop, process.getAllocator(), new JournalDirectory(List.of(device), List.of(), 0), 8));
         waitUntil(volumes.loadVolumes("cluster")::isDone);
         volume = volumes.selectVolume(1);
         CompletableFuture<UnsealedReplica> creation = volume.getStore().createReplica(StoreFixture.HEADER);

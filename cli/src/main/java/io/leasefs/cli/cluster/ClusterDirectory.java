@@ -7,7 +7,6 @@ import static io.leasefs.cli.node.NodeConfigFiles.DATA_DIRECTORY;
 import static io.leasefs.cli.node.NodeConfigFiles.FAILURE_DOMAIN;
 import static io.leasefs.cli.node.NodeConfigFiles.METADATA_ADDRESSES;
 import static io.leasefs.cli.node.NodeConfigFiles.NAME;
-import static io.leasefs.cli.node.NodeConfigFiles.STORE;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Joiner;
@@ -15,6 +14,7 @@ import io.leasefs.cli.cluster.LocalNode.Role;
 import io.leasefs.cli.common.PrivateFiles;
 import io.leasefs.cli.credentials.CredentialsDirectory;
 import io.leasefs.cli.node.IngestCommand;
+import io.leasefs.cli.node.NodeConfigFiles;
 import io.leasefs.client.ClientConfig;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.protocol.config.MonitoringAddress;
@@ -66,7 +66,8 @@ record ClusterDirectory(Path path, String clusterId, ClusterSettings settings) {
         var knownKeys = new ArrayList<>(ClusterSettings.DEFAULT.toProperties().keySet());
         knownKeys.add(CLUSTER_ID);
         knownKeys.addAll(JournalSettings.KEYS);
-        PropertiesFile file = PropertiesFile.load(path.resolve(SETTINGS_FILE_NAME), knownKeys);
+        PropertiesFile file =
+                PropertiesFile.load(path.resolve(SETTINGS_FILE_NAME), knownKeys, NodeConfigFiles.OBSOLETE_KEYS);
         return new ClusterDirectory(
                 path.toAbsolutePath().normalize(), file.getString(CLUSTER_ID), ClusterSettings.readFrom(file));
     }
@@ -240,7 +241,6 @@ record ClusterDirectory(Path path, String clusterId, ClusterSettings settings) {
             }
         } else if (node.getRole() == Role.CHUNK) {
             properties.put(NAME, node.getName());
-            properties.put(STORE, settings.storeType().toString());
             properties.putIfAbsent(FAILURE_DOMAIN, node.getName());
             properties.putAll(settings.journal().toProperties(node.getName()));
             properties.put(

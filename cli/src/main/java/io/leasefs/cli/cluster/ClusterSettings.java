@@ -3,7 +3,6 @@ package io.leasefs.cli.cluster;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableMap;
-import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.cli.node.NodeConfigFiles;
 import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.protocol.Protocols;
@@ -25,7 +24,6 @@ public record ClusterSettings(
         int diskCount,
         int basePort,
         MetadataSettings policy,
-        StoreType storeType,
         int gatewayCount,
         boolean hasTls,
         int zoneCount,
@@ -48,7 +46,7 @@ public record ClusterSettings(
 
     /** Has no gateway and no ingest server. {@code cluster start} adds them. */
     public static final ClusterSettings DEFAULT = new ClusterSettings(
-                    3, 6, 1, 0, MetadataSettings.DEFAULT, StoreType.DEFAULT, 0, false, 0, 0, JournalSettings.DEFAULT)
+                    3, 6, 1, 0, MetadataSettings.DEFAULT, 0, false, 0, 0, JournalSettings.DEFAULT)
             .withDeadServerTimeout(Duration.ofSeconds(30));
 
     public ClusterSettings {
@@ -76,7 +74,6 @@ public record ClusterSettings(
                 diskCount,
                 basePort,
                 policy,
-                storeType,
                 gatewayCount,
                 hasTls,
                 zoneCount,
@@ -91,7 +88,6 @@ public record ClusterSettings(
                 diskCount,
                 basePort,
                 policy,
-                storeType,
                 gatewayCount,
                 hasTls,
                 zoneCount,
@@ -106,7 +102,6 @@ public record ClusterSettings(
                 count,
                 basePort,
                 policy,
-                storeType,
                 gatewayCount,
                 hasTls,
                 zoneCount,
@@ -121,7 +116,6 @@ public record ClusterSettings(
                 diskCount,
                 port,
                 policy,
-                storeType,
                 gatewayCount,
                 hasTls,
                 zoneCount,
@@ -167,22 +161,6 @@ public record ClusterSettings(
                 diskCount,
                 basePort,
                 newPolicy,
-                storeType,
-                gatewayCount,
-                hasTls,
-                zoneCount,
-                ingestServerCount,
-                journal);
-    }
-
-    public ClusterSettings withStoreType(StoreType type) {
-        return new ClusterSettings(
-                metadataServerCount,
-                chunkServerCount,
-                diskCount,
-                basePort,
-                policy,
-                type,
                 gatewayCount,
                 hasTls,
                 zoneCount,
@@ -197,7 +175,6 @@ public record ClusterSettings(
                 diskCount,
                 basePort,
                 policy,
-                storeType,
                 count,
                 hasTls,
                 zoneCount,
@@ -212,7 +189,6 @@ public record ClusterSettings(
                 diskCount,
                 basePort,
                 policy,
-                storeType,
                 gatewayCount,
                 hasTls,
                 zoneCount,
@@ -227,7 +203,6 @@ public record ClusterSettings(
                 diskCount,
                 basePort,
                 policy,
-                storeType,
                 gatewayCount,
                 isEnabled,
                 zoneCount,
@@ -242,7 +217,6 @@ public record ClusterSettings(
                 diskCount,
                 basePort,
                 policy,
-                storeType,
                 gatewayCount,
                 hasTls,
                 count,
@@ -257,7 +231,6 @@ public record ClusterSettings(
                 diskCount,
                 basePort,
                 policy,
-                storeType,
                 gatewayCount,
                 hasTls,
                 zoneCount,
@@ -273,7 +246,6 @@ public record ClusterSettings(
                     file.getValue(DISKS, Integer::parseInt),
                     file.getValue(BASE_PORT, Integer::parseInt),
                     NodeConfigFiles.readMetadataSettings(file),
-                    file.getValue(NodeConfigFiles.STORE, StoreType::parseName),
                     file.getValue(GATEWAYS, Integer::parseInt),
                     file.getValue(TLS, ClusterSettings::parseBoolean),
                     file.getInteger(ZONES, 0),
@@ -295,7 +267,6 @@ public record ClusterSettings(
                 .put(ZONES, Integer.toString(zoneCount))
                 .put(DISKS, Integer.toString(diskCount))
                 .put(BASE_PORT, Integer.toString(basePort))
-                .put(NodeConfigFiles.STORE, storeType.toString())
                 .putAll(journal.toProperties(""))
                 .putAll(toPolicyProperties())
                 .buildOrThrow();

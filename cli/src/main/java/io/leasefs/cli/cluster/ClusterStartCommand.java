@@ -1,6 +1,5 @@
 package io.leasefs.cli.cluster;
 
-import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.ingest.ffmpeg.Ffmpeg;
 import io.leasefs.metadata.config.MetadataSettings;
 import java.io.IOException;
@@ -44,9 +43,6 @@ final class ClusterStartCommand extends ClusterCommand.DirectoryCommand {
 
     @Option(names = "--disks", paramLabel = "N", description = "Data directories per chunk server (default: 1).")
     Optional<Integer> diskCount = Optional.empty();
-
-    @Option(names = "--store", paramLabel = "TYPE", description = "The chunk store, log or file (default: log).")
-    Optional<String> storeName = Optional.empty();
 
     @Option(
             names = "--journal-directory",
@@ -164,7 +160,6 @@ final class ClusterStartCommand extends ClusterCommand.DirectoryCommand {
                     diskCount.orElse(defaults.diskCount()),
                     basePort.filter(port -> port != 0).orElse(defaults.basePort()),
                     applyPolicyOptions(defaults.policy()),
-                    storeName.map(StoreType::parseName).orElse(defaults.storeType()),
                     gatewayCount.orElse(defaults.gatewayCount()),
                     hasTls || defaults.hasTls(),
                     zoneCount.orElse(defaults.zoneCount()),

@@ -48,6 +48,6 @@ public final class ChunkServerCommand extends StorageNodeCommand {
     }
 
     private static PropertiesFile loadProperties(Path configFile) throws IOException {
-        return PropertiesFile.load(configFile, NodeConfigFiles.CHUNK_SERVER_KEYS);
+        return PropertiesFile.load(configFile, NodeConfigFiles.CHUNK_SERVER_KEYS, NodeConfigFiles.OBSOLETE_KEYS);
     }
 }

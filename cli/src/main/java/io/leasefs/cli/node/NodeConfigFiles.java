@@ -2,12 +2,9 @@ package io.leasefs.cli.node;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import io.leasefs.chunkserver.ChunkServerConfig;
 import io.leasefs.chunkserver.ChunkServerSettings;
-import io.leasefs.chunkserver.store.CompactionMode;
-import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.client.ClientConfig;
 import io.leasefs.metadata.config.BackupSettings;
 import io.leasefs.metadata.config.MetadataNodeConfig;
@@ -35,7 +32,6 @@ public final class NodeConfigFiles {
     public static final String DATA_DIRECTORIES = "data.directories";
     public static final String JOURNAL_DIRECTORY = "journal.directory";
     public static final String JOURNAL_SIZE = "journal.size";
-    public static final String STORE = "store";
     public static final String CHUNK_SIZE = "chunk.size";
     public static final String LEASE_TIMEOUT = "lease.timeout";
     public static final String DEAD_SERVER_TIMEOUT = "dead.server.timeout";
@@ -47,7 +43,6 @@ public final class NodeConfigFiles {
     private static final String BACKUP_DIRECTORY = "backup.directory";
     private static final String BACKUP_INTERVAL = "backup.interval";
     private static final String BACKUP_DAYS = "backup.days";
-    private static final String COMPACTION = "compaction";
     private static final String SCRUB_PERIOD = "scrub.period";
     private static final String SCRUB_RATE = "scrub.rate";
     private static final String COPY_RATE = "copy.rate";
@@ -130,18 +125,6 @@ public final class NodeConfigFiles {
                     "per disk `4GiB` in `journal.directory`, and `1GiB` without",
                     "the size of the journals of all disks together. The default takes at most half of the SSD, or 2% of a"
                             + " data disk. See [sizing](../guides/sizing.md#the-journal)"),
-            Setting.createValue(
-                    STORE,
-                    StoreType.DEFAULT,
-                    "the [chunk store](../design/chunk-servers.md), `log` or `file`, with which an empty disk is"
-                            + " formatted. A formatted disk keeps its own"),
-            Setting.createValue(
-                    COMPACTION,
-                    Ascii.toLowerCase(
-                            ChunkServerSettings.DEFAULT.compactionMode().name()),
-                    "when the `log` store gives a replica a file of its own: `lazy`, when over 30% of the disk"
-                            + " is live, its lifetime is unknown or the space around it is needed, or `eager`, always. See"
-                            + " [the fill level](../guides/sizing.md#fill-level-and-memory)"),
             Setting.createDuration(
                     SCRUB_PERIOD,
                     ChunkServerSettings.DEFAULT.scrubPeriod(),
@@ -160,6 +143,9 @@ public final class NodeConfigFiles {
             Setting.listKeys(ClientConfig.CLUSTER_SETTINGS, STORAGE_NODE_SETTINGS, METADATA_SERVER_SETTINGS);
     public static final List<String> CHUNK_SERVER_KEYS =
             Setting.listKeys(ClientConfig.CLUSTER_SETTINGS, STORAGE_NODE_SETTINGS, CHUNK_SERVER_SETTINGS);
+
+    /** The settings of release 0.3.0 that have no effect. A file with them stays valid. */
+    public static final List<String> OBSOLETE_KEYS = List.of("store", "compaction");
 
     private NodeConfigFiles() {}
 
@@ -221,8 +207,7 @@ public final class NodeConfigFiles {
                 readFailureDomain(file, name),
                 file.getAddresses(METADATA_ADDRESSES),
                 dataDirectories,
-                journalDirectory,
-                file.getValue(STORE, StoreType::parseName, StoreType.DEFAULT));
+                journalDirectory);
     }
 
     public static ChunkServerSettings readChunkServerSettings(PropertiesFile file) throws ConfigException {
@@ -233,9 +218,7 @@ public final class NodeConfigFiles {
                     file.getSize(SCRUB_RATE, defaults.scrubBytesPerSecond()),
                     file.getSize(COPY_RATE, defaults.copyBytesPerSecond()),
                     defaults.writeBufferBytes(),
-                    defaults.maxSegmentBytes(),
                     defaults.sliceReplicaCount(),
-                    file.getValue(COMPACTION, CompactionMode::parseName, defaults.compactionMode()),
                     defaults.heapBytes(),
                     file.getSize(JOURNAL_SIZE, defaults.journalBytes()));
         } catch (IllegalArgumentException error) {

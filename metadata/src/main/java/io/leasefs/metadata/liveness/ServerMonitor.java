@@ -259,6 +259,7 @@ public final class ServerMonitor {
                 .addAllHungDisks(usage.getHungDisksList())
                 .setHasFailingDisk(usage.getHasFailingDisk())
                 .setJournal(usage.getJournal())
+                .setUnmigratedBytes(usage.getUnmigratedBytes())
                 .build();
     }
 }

@@ -8,6 +8,7 @@ import io.leasefs.metadata.report.ServerState;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.ChunkServerStatus;
 import io.leasefs.protocol.wire.ClusterStatus;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 
@@ -49,6 +50,21 @@ final class CapacityAlerts {
                     "journal_full",
                     "The journals of these disks are nearly full: " + joinNames(fullJournalDisks) + ".",
                     "Writers avoid these disks, which receive more than they can store. Check them, or add disks."));
+        }
+        List<String> migratingServers = status.getStorage().getServersList().stream()
+                .filter(server -> server.getState() == ChunkServerStatus.State.LIVE && server.getUnmigratedBytes() > 0)
+                .sorted(Comparator.comparingLong(ChunkServerStatus::getUnmigratedBytes)
+                        .reversed())
+                .map(server ->
+                        server.getName() + " (" + Math.ceilDiv(server.getUnmigratedBytes(), 1_000_000) + " MB left)")
+                .toList();
+        if (!migratingServers.isEmpty()) {
+            status.addAlerts(
+                    createAlert(
+                            "migration_running",
+                            "These servers are converting the shared log of an earlier release: "
+                                    + joinNames(migratingServers) + ".",
+                            "None, unless a figure stops falling. Then free space on that server, or end the recoveries that wait."));
         }
         List<ServerState> usableServers =
                 directory.getServers().stream().filter(ServerState::isUsable).toList();

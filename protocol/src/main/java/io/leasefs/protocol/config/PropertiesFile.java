@@ -47,9 +47,18 @@ public final class PropertiesFile {
 
     /** Reads {@code path}, which may set each of {@code knownKeys} once and nothing else. */
     public static PropertiesFile load(Path path, Collection<String> knownKeys) throws ConfigException {
+        return load(path, knownKeys, List.of());
+    }
+
+    /** Also ignores {@code obsoleteKeys}. */
+    public static PropertiesFile load(Path path, Collection<String> knownKeys, Collection<String> obsoleteKeys)
+            throws ConfigException {
         var file = new PropertiesFile(path);
         for (Map.Entry<String, String> entry : parseEntries(path, readText(path))) {
             String key = entry.getKey();
+            if (obsoleteKeys.contains(key)) {
+                continue;
+            }
             if (!knownKeys.contains(key)) {
                 throw file.createError(
                         key,

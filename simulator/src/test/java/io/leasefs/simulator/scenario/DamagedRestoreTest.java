@@ -3,11 +3,9 @@ package io.leasefs.simulator.scenario;
 import static io.leasefs.simulator.scenario.ScenarioFixture.SETTINGS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
-import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.client.read.AsyncReader;
 import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.namespace.FileInode;
@@ -372,7 +370,6 @@ class DamagedRestoreTest extends RestoreFixture {
 
     @Test
     void mergesSealedReplicaBeyondALongRangeThatIsUnreadableAtItsLoad() throws IOException {
-        assumeTrue(storeType == StoreType.FILE, "the ranges are those of that store");
         checkRestoreWithUnreadablePackets((serverIndex, packetIndex) -> serverIndex == 0
                 ? (packetIndex >= 5 && packetIndex < 199) || packetIndex == 280
                 : packetIndex >= 201 && packetIndex < 210);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
-import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.client.read.AsyncReader;
 import io.leasefs.client.simulation.SimulatedClient;
 import io.leasefs.client.simulation.SimulatedCluster;
@@ -29,7 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A lease of a lost log has replicas under the id of a chunk that is open in the current log. */
 class LostLeaseTest {
     private static final String PATH = "/recording";
-    private static final ClusterOptions OPTIONS = ClusterOptions.DEFAULT.withStoreType(StoreType.FILE);
+    private static final ClusterOptions OPTIONS = ClusterOptions.DEFAULT;
 
     private SimulatedCluster cluster;
 

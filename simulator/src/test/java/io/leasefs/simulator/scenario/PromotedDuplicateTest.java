@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
-import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.client.simulation.SimulatedClient;
 import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.metadata.image.ImageWriter;
@@ -27,7 +26,7 @@ class PromotedDuplicateTest {
     private static final String PATH = "/recording";
 
     private final SimulatedCluster cluster = SimulatedCluster.startCluster(
-            1, ClusterOptions.DEFAULT.withServerCounts(1, 3).withLayout(2, 3).withStoreType(StoreType.FILE));
+            1, ClusterOptions.DEFAULT.withServerCounts(1, 3).withLayout(2, 3));
 
     private boolean areSealsLost;
     private final Map<SimulatedDisk, SimulatedDisk.Snapshot> lostSnapshots = new LinkedHashMap<>();

@@ -202,8 +202,7 @@ class RecoveryDurabilityTest extends ScenarioFixture {
     @Test
     void recoveredChunkOnTwoServersIsCopiedBeforeTheRepairBacklog() throws IOException {
         startCluster(ClusterOptions.DEFAULT.withSettings(
-                SETTINGS,
-                new ChunkServerSettings(Duration.ofDays(21), 16 << 20, 2L * CHUNK_BYTES, 128 << 20, 1 << 30, 16_384)));
+                SETTINGS, new ChunkServerSettings(Duration.ofDays(21), 16 << 20, 2L * CHUNK_BYTES, 128 << 20, 16_384)));
         writeFile("/backlog", 600 * CHUNK_BYTES);
         Recording recording = startRecording(1000);
         List<SimulatedChunkServer> pipeline = recording.getPipeline();

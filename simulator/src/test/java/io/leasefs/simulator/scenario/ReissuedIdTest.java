@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
-import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.client.read.AsyncReader;
 import io.leasefs.client.simulation.SimulatedClient;
 import io.leasefs.client.simulation.SimulatedCluster;
@@ -38,7 +37,7 @@ class ReissuedIdTest {
     private static final String PATH = "/recording";
 
     private final SimulatedCluster cluster = SimulatedCluster.startCluster(
-            1, ClusterOptions.DEFAULT.withServerCounts(3, 6).withLayout(1, 3).withStoreType(StoreType.FILE));
+            1, ClusterOptions.DEFAULT.withServerCounts(3, 6).withLayout(1, 3));
 
     private final List<SimulatedChunkServer> lostHolders =
             cluster.getChunkServers().subList(0, 3);
@@ -314,8 +313,7 @@ class ReissuedIdTest {
     @Test
     void readsOpenChunkFromItsOwnReplicaWhenDiskWithLostOneReturns() throws IOException {
         SimulatedCluster twoDiskCluster = SimulatedCluster.startCluster(
-                1,
-                ClusterOptions.DEFAULT.withServerCounts(3, 3).withLayout(2, 3).withStoreType(StoreType.FILE));
+                1, ClusterOptions.DEFAULT.withServerCounts(3, 3).withLayout(2, 3));
         List<SimulatedChunkServer> servers = twoDiskCluster.getChunkServers();
         ByteString oldImage = takeImage(twoDiskCluster);
         byte[] lostBytes = twoDiskCluster.generateBytes(1000);

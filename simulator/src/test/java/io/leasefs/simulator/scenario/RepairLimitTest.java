@@ -3,7 +3,6 @@ package io.leasefs.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.client.simulation.SimulatedClient;
 import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.metadata.namespace.FileInode;
@@ -30,7 +29,7 @@ import org.junit.jupiter.api.Test;
 class RepairLimitTest {
     private static final String PATH = "/recording";
     private static final int CHUNK_BYTES = ScenarioFixture.CHUNK_BYTES;
-    private static final ClusterOptions OPTIONS = ClusterOptions.DEFAULT.withStoreType(StoreType.FILE);
+    private static final ClusterOptions OPTIONS = ClusterOptions.DEFAULT;
 
     private SimulatedCluster cluster;
     private SimulatedClient client;

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
-import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.client.simulation.SimulatedClient;
 import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.metadata.config.MetadataSettings;
@@ -32,13 +31,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.EnumSource;
 
-/** A simulated cluster with one recording, its backups and their restores. Each test runs on both chunk stores. */
-@ParameterizedClass
-@EnumSource(StoreType.class)
+/** A simulated cluster with one recording, its backups and their restores. */
 abstract class RestoreFixture {
     static final String PATH = "/recording";
     static final int CHUNK_BYTES = 150_000;
@@ -51,9 +45,6 @@ abstract class RestoreFixture {
                     SETTINGS.deadServerTimeout(),
                     SETTINGS.partitionHoldTimeout()),
             ClusterOptions.DEFAULT.chunkServerSettings());
-
-    @Parameter
-    StoreType storeType;
 
     SimulatedCluster cluster;
     SimulatedClient client;
@@ -144,7 +135,7 @@ abstract class RestoreFixture {
     }
 
     void startCluster(long seed, ClusterOptions options) {
-        cluster = SimulatedCluster.startCluster(seed, options.withStoreType(storeType));
+        cluster = SimulatedCluster.startCluster(seed, options);
         cluster.getNetwork().rewriteMessages(delivery -> List.of(rewriteDelivery(delivery)));
         writerClient = cluster.createClient();
     }

@@ -132,7 +132,7 @@ class SalvagePacketVersionTest extends RestoreFixture {
     }
 
     private void startUnfinalizedCluster() {
-        cluster = new SimulatedCluster(new Scheduler(1), OPTIONS.withStoreType(storeType));
+        cluster = new SimulatedCluster(new Scheduler(1), OPTIONS);
         cluster.startLogWithPreviousRelease();
         cluster.startServers();
         writerClient = cluster.createClient();

@@ -4,7 +4,6 @@ import static io.leasefs.simulator.scenario.Messages.COPY;
 import static io.leasefs.simulator.scenario.Messages.matchCommand;
 
 import com.google.common.primitives.Bytes;
-import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.client.simulation.SimulatedClient;
 import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.client.write.AsyncWriter;
@@ -34,29 +33,24 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * A simulated cluster for one failure scenario, which ends with the checks of {@link GuaranteeChecker}. Each scenario
- * runs on both chunk stores, with as many seeds as the system property {@code leasefs.scenario.seedCount} says.
+ * runs with as many seeds as the system property {@code leasefs.scenario.seedCount} says.
  */
-@ParameterizedClass(name = "{0} store, seed {1}")
-@MethodSource("listConfigurations")
+@ParameterizedClass(name = "seed {0}")
+@MethodSource("listSeeds")
 public abstract class ScenarioFixture {
     static final String PATH = "/feeds/recording";
     static final MetadataSettings SETTINGS = ClusterOptions.DEFAULT.metadataSettings();
     static final int CHUNK_BYTES = (int) SETTINGS.chunkSizeBytes();
 
-    @Parameter(0)
-    StoreType storeType;
-
-    @Parameter(1)
+    @Parameter
     long seed;
 
     SimulatedCluster cluster;
@@ -67,10 +61,8 @@ public abstract class ScenarioFixture {
 
     private GuaranteeChecker checker;
 
-    static Stream<Arguments> listConfigurations() {
-        return LongStream.rangeClosed(1, Integer.getInteger("leasefs.scenario.seedCount", 1))
-                .boxed()
-                .flatMap(seed -> Stream.of(StoreType.values()).map(storeType -> Arguments.of(storeType, seed)));
+    static LongStream listSeeds() {
+        return LongStream.rangeClosed(1, Integer.getInteger("leasefs.scenario.seedCount", 1));
     }
 
     @BeforeEach
@@ -85,7 +77,7 @@ public abstract class ScenarioFixture {
 
     /** Replaces the default cluster. */
     void startCluster(ClusterOptions options) {
-        useCluster(SimulatedCluster.startCluster(seed, options.withStoreType(storeType)));
+        useCluster(SimulatedCluster.startCluster(seed, options));
     }
 
     void useCluster(SimulatedCluster startedCluster) {

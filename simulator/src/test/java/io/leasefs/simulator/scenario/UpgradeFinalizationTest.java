@@ -31,8 +31,7 @@ class UpgradeFinalizationTest extends ScenarioFixture {
 
     @BeforeEach
     void startUpgradedCluster() {
-        var upgradedCluster =
-                new SimulatedCluster(new Scheduler(seed), ClusterOptions.DEFAULT.withStoreType(storeType));
+        var upgradedCluster = new SimulatedCluster(new Scheduler(seed), ClusterOptions.DEFAULT);
         upgradedCluster.startLogWithPreviousRelease();
         upgradedCluster.startServers();
         useCluster(upgradedCluster);

@@ -84,7 +84,7 @@ class ZeroedLastWriteTest extends ScenarioFixture {
     private static void zeroFirstBlock(SimulatedChunkServer server, byte[] pattern) throws IOException {
         String path = findStoredBytes(server, pattern).orElseThrow();
         int position = Bytes.indexOf(getDisk(server).readFile(path), pattern);
-        int startPosition = path.endsWith(".segment") ? position - position % Disk.BLOCK_BYTES : position;
+        int startPosition = position;
         try (DiskFile file = getDisk(server).mountDisk().openFile(path)) {
             file.writeBytes(startPosition, ByteBuffer.allocate(Disk.BLOCK_BYTES));
             file.sync();

@@ -3,7 +3,6 @@ package io.leasefs.simulator.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.client.simulation.SimulatedClient;
 import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.protocol.error.NoSpaceException;
@@ -22,20 +21,10 @@ final class FullClusterTest {
     private static final int CAPACITY_BYTES = 16 << 20;
     private static final int FLUSH_BYTES = 100_000;
 
-    @ParameterizedTest(name = "{0} store, reserve taken by another program: {1}, seed {2}")
-    @CsvSource({
-        "FILE, false, 1",
-        "LOG, false, 1",
-        "FILE, true, 1",
-        "LOG, true, 1",
-        "LOG, false, 4",
-        "LOG, false, 6",
-        "LOG, false, 7"
-    })
-    void deleteAndRecoveryWorkAndRecordingResumes(StoreType storeType, boolean isReserveTaken, long seed)
-            throws IOException {
-        SimulatedCluster cluster = SimulatedCluster.startCluster(
-                seed, ClusterOptions.DEFAULT.withServerCounts(3, 3).withStoreType(storeType));
+    @ParameterizedTest(name = "reserve taken by another program: {0}, seed {1}")
+    @CsvSource({"false, 1", "true, 1", "false, 4", "false, 6", "false, 7"})
+    void deleteAndRecoveryWorkAndRecordingResumes(boolean isReserveTaken, long seed) throws IOException {
+        SimulatedCluster cluster = SimulatedCluster.startCluster(seed, ClusterOptions.DEFAULT.withServerCounts(3, 3));
         List<SimulatedDisk> disks = cluster.getChunkServers().stream()
                 .flatMap(server -> server.getDisks().stream())
                 .toList();

@@ -48,7 +48,7 @@ class RecoveryCopyTest {
                 options.withSettings(
                         new MetadataSettings(
                                 4 << 20, Duration.ofSeconds(10), Duration.ofMinutes(5), Duration.ofMinutes(5)),
-                        new ChunkServerSettings(Duration.ofDays(21), 16 << 20, 64 << 10, 128 << 20, 1 << 30, 16_384)));
+                        new ChunkServerSettings(Duration.ofDays(21), 16 << 20, 64 << 10, 128 << 20, 16_384)));
         SimulatedClient writerClient = cluster.createClient();
         SimulatedClient readerClient = cluster.createClient();
         writerClient.createFile(PATH).writeAndFlush(cluster.generateBytes(4_000_000));

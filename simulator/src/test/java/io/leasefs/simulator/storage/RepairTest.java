@@ -52,7 +52,6 @@ class RepairTest extends StorageFixture {
                 defaults.scrubBytesPerSecond(),
                 mebibytesPerSecond << 20,
                 defaults.writeBufferBytes(),
-                defaults.maxSegmentBytes(),
                 defaults.sliceReplicaCount());
         var metadataSettings = new MetadataSettings(4 << 20, deadServerTimeout, deadServerTimeout, deadServerTimeout);
         var smallCluster = SimulatedCluster.startCluster(

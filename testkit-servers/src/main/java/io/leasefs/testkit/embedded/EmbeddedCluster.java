@@ -5,7 +5,6 @@ import com.google.common.io.RecursiveDeleteOption;
 import io.leasefs.chunkserver.ChunkServerConfig;
 import io.leasefs.chunkserver.ChunkServerNode;
 import io.leasefs.chunkserver.ChunkServerSettings;
-import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.metadata.MetadataNode;
 import io.leasefs.metadata.config.MetadataNodeConfig;
 import io.leasefs.metadata.config.MetadataSettings;
@@ -156,8 +155,7 @@ public final class EmbeddedCluster implements AutoCloseable {
                 name,
                 List.copyOf(metadataAddresses),
                 List.of(directory.resolve(name)),
-                null,
-                StoreType.DEFAULT);
+                null);
         ChunkServerNode.formatStorage(config);
         return ChunkServerNode.start(
                 config,

@@ -1,7 +1,6 @@
 package io.leasefs.testkit.servers;
 
 import io.leasefs.chunkserver.ChunkServerSettings;
-import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.metadata.config.MetadataSettings;
 import java.time.Duration;
 
@@ -21,7 +20,6 @@ public record ClusterOptions(
         int zoneCount,
         MetadataSettings metadataSettings,
         ChunkServerSettings chunkServerSettings,
-        StoreType storeType,
         boolean hasJournalDisk) {
 
     /** Three metadata servers, six chunk servers, 64 KiB chunks, 10 s leases, and servers dead after 30 s. */
@@ -33,7 +31,6 @@ public record ClusterOptions(
             0,
             new MetadataSettings(64 << 10, Duration.ofSeconds(10), Duration.ofSeconds(30), Duration.ofSeconds(120)),
             ChunkServerSettings.DEFAULT,
-            StoreType.LOG,
             false);
 
     public ClusterOptions withServerCounts(int metadataServerCount, int chunkServerCount) {
@@ -45,7 +42,6 @@ public record ClusterOptions(
                 zoneCount,
                 metadataSettings,
                 chunkServerSettings,
-                storeType,
                 hasJournalDisk);
     }
 
@@ -58,7 +54,6 @@ public record ClusterOptions(
                 zoneCount,
                 metadataSettings,
                 chunkServerSettings,
-                storeType,
                 hasJournalDisk);
     }
 
@@ -71,7 +66,6 @@ public record ClusterOptions(
                 count,
                 metadataSettings,
                 chunkServerSettings,
-                storeType,
                 hasJournalDisk);
     }
 
@@ -95,7 +89,6 @@ public record ClusterOptions(
                 zoneCount,
                 metadataSettings,
                 chunkServerSettings,
-                storeType,
                 hasJournalDisk);
     }
 
@@ -108,20 +101,6 @@ public record ClusterOptions(
                 zoneCount,
                 metadataSettings,
                 chunkServerSettings,
-                storeType,
                 isPresent);
-    }
-
-    public ClusterOptions withStoreType(StoreType storeType) {
-        return new ClusterOptions(
-                metadataServerCount,
-                chunkServerCount,
-                diskCount,
-                failureDomainCount,
-                zoneCount,
-                metadataSettings,
-                chunkServerSettings,
-                storeType,
-                hasJournalDisk);
     }
 }

@@ -106,7 +106,6 @@ public final class SimulatedChunkServer extends SimulatedNode {
     public static boolean isReplicaStorage(String path) {
         return path.startsWith(REPLICA_DIRECTORY)
                 || path.endsWith(".journal")
-                || path.endsWith(".segment")
                 || path.endsWith(".replica")
                 || path.endsWith("checkpoint.0");
     }
@@ -192,7 +191,6 @@ public final class SimulatedChunkServer extends SimulatedNode {
             ChunkServer.formatStorage(
                     config.clusterId(),
                     disks.stream().map(SimulatedDisk::mountDisk).toList(),
-                    config.storeType(),
                     scheduler.getRandom());
         } catch (IOException error) {
             throw new UncheckedIOException(error);

@@ -146,14 +146,7 @@ public class SimulatedServers {
     public final SimulatedChunkServer addChunkServer(String failureDomain) {
         SimulatedHost host = network.addHost("chunk-" + (chunkServers.size() + 1));
         var config = new ChunkServerConfig(
-                CLUSTER_ID,
-                host.getName(),
-                host.getAddress(),
-                failureDomain,
-                getMetadataAddresses(),
-                List.of(),
-                null,
-                options.storeType());
+                CLUSTER_ID, host.getName(), host.getAddress(), failureDomain, getMetadataAddresses(), List.of(), null);
         var server = new SimulatedChunkServer(scheduler, host, config, options);
         server.setDiscardListener((replica, keptExtent) -> discardChecker.checkDiscard(server, replica, keptExtent));
         return addNode(chunkServers, server);

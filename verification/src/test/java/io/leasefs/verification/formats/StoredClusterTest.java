@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
-import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.cluster.LocalNode;
 import io.leasefs.client.LeaseFsClient;
@@ -18,10 +17,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Starts real servers on the directories that each release wrote. See docs/design/formats/compatibility.md. */
@@ -85,15 +84,13 @@ class StoredClusterTest {
         }
     }
 
-    @ParameterizedTest
-    @EnumSource
+    @Test
     @EnabledIfSystemProperty(named = RELEASE_PROPERTY, matches = ".+")
-    void freezesNewRelease(StoreType storeType, @TempDir Path clusterDirectory) throws Exception {
-        Path archiveFile =
-                ARCHIVE_DIRECTORY.resolve("%s-%s-store.zip".formatted(System.getProperty(RELEASE_PROPERTY), storeType));
+    void freezesNewRelease(@TempDir Path clusterDirectory) throws Exception {
+        Path archiveFile = ARCHIVE_DIRECTORY.resolve(System.getProperty(RELEASE_PROPERTY) + ".zip");
         assertThat(archiveFile).doesNotExist();
 
-        StoredClusterWriter.writeArchive(storeType, clusterDirectory, archiveFile);
+        StoredClusterWriter.writeArchive(clusterDirectory, archiveFile);
 
         opensEveryByteAndAcceptsChanges(archiveFile);
     }

@@ -4,7 +4,6 @@ import static io.leasefs.testkit.Conditions.waitUntil;
 import static io.leasefs.verification.formats.StoredCluster.OPEN_FILE_DIRECTORY;
 import static io.leasefs.verification.formats.StoredCluster.getContent;
 
-import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.cli.cluster.ClusterSettings;
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.cluster.LocalNode;
@@ -37,7 +36,7 @@ final class StoredClusterWriter {
         this.client = cluster.client();
     }
 
-    static void writeArchive(StoreType storeType, Path directory, Path archiveFile) throws Exception {
+    static void writeArchive(Path directory, Path archiveFile) throws Exception {
         // The Raft log holds the member's address, so an archive always starts on the ports that it was written on.
         LocalCluster nodes = LocalCluster.create(
                 directory,
@@ -45,7 +44,6 @@ final class StoredClusterWriter {
                         .withBasePort(21_900)
                         .withMetadataServerCount(1)
                         .withChunkServerCount(3)
-                        .withStoreType(storeType)
                         .withChunkSizeBytes(CHUNK_BYTES));
         try {
             nodes.start();
@@ -69,7 +67,6 @@ final class StoredClusterWriter {
                         .revealText());
         writeTree("image");
         forceImage();
-        forceStoreCheckpoint();
         writeTree("log");
         cluster.waitUntilFullyReplicated();
         cluster.commands()
@@ -127,23 +124,6 @@ final class StoredClusterWriter {
             }
         });
         restartServer(server, config);
-    }
-
-    /** A log store starts a segment at each start, and writes a checkpoint before it deletes a dead segment. */
-    private void forceStoreCheckpoint() throws Exception {
-        if (cluster.nodes().getSettings().storeType() != StoreType.LOG) {
-            return;
-        }
-        for (int restartCount = 0; restartCount < 2; restartCount++) {
-            LocalCluster.stopNodes(cluster.nodes().getChunkServers());
-            cluster.nodes().start();
-            writeFile("/filler", 100);
-            client.deletePathPermanently("/filler", false);
-        }
-        for (LocalNode server : cluster.nodes().getChunkServers()) {
-            Path checkpointFile = server.getDataDirectory().resolve("disk-1/log/checkpoint.0");
-            waitUntil(checkpointFile + " lists replicas", () -> Files.size(checkpointFile) > 100);
-        }
     }
 
     private void restartServer(LocalNode server, String config) throws IOException {

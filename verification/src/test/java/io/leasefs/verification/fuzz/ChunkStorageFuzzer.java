@@ -7,8 +7,9 @@ import io.leasefs.chunkserver.store.StoreFixture;
 import io.leasefs.chunkserver.store.StoredReplica;
 import io.leasefs.chunkserver.store.UnsealedReplica;
 import io.leasefs.chunkserver.store.file.FileReplicaStoreTest;
-import io.leasefs.chunkserver.store.log.LogReplicaStoreTest;
-import io.leasefs.chunkserver.store.log.LogStoreMutator;
+import io.leasefs.chunkserver.store.migration.LogStoreMutator;
+import io.leasefs.chunkserver.store.migration.LogStoreType;
+import io.leasefs.chunkserver.store.migration.LogWriter;
 import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.Protocols;
@@ -37,6 +38,7 @@ public final class ChunkStorageFuzzer {
 
     public static void runFileStore(FuzzInput input) throws IOException {
         StoreFixture fixture = createPopulatedStore(new FileReplicaStoreTest.FileStoreType());
+        fixture.host.crashProcess();
         for (int count = input.readIndex(3); count >= 0; count--) {
             mutateReplicaFile(fixture.simulatedDisk, input);
         }
@@ -44,14 +46,12 @@ public final class ChunkStorageFuzzer {
     }
 
     public static void runLogStore(FuzzInput input) throws IOException {
-        StoreFixture fixture = createPopulatedStore(new LogReplicaStoreTest.LogStoreType());
+        StoreFixture fixture = createPopulatedStore(new LogStoreType());
         int structure = input.readIndex(3);
         if (structure > 0) {
-            // A restart moves the records of the batches into a checkpoint.
-            fixture.restartStore();
-            fixture.scheduler.runFor(Duration.ofSeconds(5));
-            fixture.host.crashProcess();
+            ((LogWriter) fixture.store).writeCheckpoint();
         }
+        fixture.host.crashProcess();
         Disk disk = fixture.simulatedDisk.mountDisk();
         switch (structure) {
             case 0 -> LogStoreMutator.mutateBatch(disk, input);
@@ -82,7 +82,7 @@ public final class ChunkStorageFuzzer {
         assertThat(cluster.findLeader()).isPresent();
     }
 
-    /** Leaves an empty, an open, a fenced and a sealed replica on the disk of a crashed store. The fenced one has packets of version 1. */
+    /** Leaves an empty, an open, a fenced and a sealed replica in a store. The fenced one has packets of version 1. */
     private static StoreFixture createPopulatedStore(StoreFixture.StoreType storeType) {
         var fixture = new StoreFixture(storeType, 1, null);
         for (int chunkIndex = 0; chunkIndex < 4; chunkIndex++) {
@@ -99,7 +99,6 @@ public final class ChunkStorageFuzzer {
                 fixture.waitFor(replica.sealReplica(100, 139_000));
             }
         }
-        fixture.host.crashProcess();
         return fixture;
     }
 
@@ -146,6 +145,7 @@ public final class ChunkStorageFuzzer {
             }
         }
         waitForOutcome(fixture, fixture.store.createReplica(StoreFixture.createHeader(9)));
+        fixture.scheduler.runFor(Duration.ofMillis(input.readIndex(100)));
         for (StoredReplica replica : fixture.restartStore()) {
             readReplica(replica, input);
             waitForOutcome(fixture, replica.deleteReplica());

@@ -4,13 +4,11 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Resources;
-import io.leasefs.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -37,15 +35,6 @@ final class FuzzTest {
         lines.stream()
                 .filter(line -> !line.startsWith("#"))
                 .forEach(line -> runInput(target, Base64.getDecoder().decode(line)));
-    }
-
-    @Test
-    @ExpectedFailure("the input allocates 4.6 GB")
-    void boundsAllocationForDamagedLog() throws IOException {
-        FuzzTarget.LOG_STORE.runInput(
-                Base64.getDecoder()
-                        .decode(
-                                "c2VnbWVudHNlZxptZW4pKSkpKSkpLC5zZWdtZW47dHQmMS4wLmRlbGV0ZWT//2tra2syLnObmJKebnT/19bW1tbU1sdnbWVudGtrazH/CRf/"));
     }
 
     private static void runInput(FuzzTarget target, byte[] input) {

@@ -3,7 +3,6 @@ package io.leasefs.verification.fuzz;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.chunkserver.ChunkServerSettings;
-import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.client.AsyncClient;
 import io.leasefs.client.CreateOptions;
 import io.leasefs.client.simulation.SimulatedClient;
@@ -33,7 +32,6 @@ final class MessageFuzzer {
     private static final int CHUNK_BYTES = 64 << 10;
     private static final ClusterOptions OPTIONS = ClusterOptions.DEFAULT
             .withServerCounts(1, 4)
-            .withStoreType(StoreType.FILE)
             .withSettings(
                     new MetadataSettings(
                             CHUNK_BYTES, Duration.ofSeconds(2), Duration.ofSeconds(3), Duration.ofSeconds(3)),

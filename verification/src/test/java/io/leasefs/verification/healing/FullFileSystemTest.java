@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.junit.jupiter.api.Assumptions.abort;
 
-import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.cluster.LocalNode;
 import io.leasefs.testkit.SeededContent;
@@ -23,7 +22,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Fills real file systems. It needs the right to mount a tmpfs; {@link FullClusterTest} needs nothing. */
 final class FullFileSystemTest {
@@ -47,10 +46,10 @@ final class FullFileSystemTest {
         }
     }
 
-    @ParameterizedTest(name = "{0} store, shared with the metadata servers: {1}")
-    @CsvSource({"FILE, false", "LOG, false", "FILE, true", "LOG, true"})
-    void deleteAndRecoveryWorkAndRecordingResumes(StoreType storeType, boolean isShared) throws Exception {
-        startCluster(storeType, isShared);
+    @ParameterizedTest(name = "shared with the metadata servers: {0}")
+    @ValueSource(booleans = {false, true})
+    void deleteAndRecoveryWorkAndRecordingResumes(boolean isShared) throws Exception {
+        startCluster(isShared);
         List<OptionalLong> pids = listPids();
         fixture.abandonRecording("/abandoned", CONTENT, FLUSHED_BYTES);
 
@@ -85,11 +84,10 @@ final class FullFileSystemTest {
         assertThat(listPids()).isEqualTo(pids);
     }
 
-    private void startCluster(StoreType storeType, boolean isShared) throws Exception {
+    private void startCluster(boolean isShared) throws Exception {
         fixture = new HealingFixture(HealingFixture.SETTINGS
                 .withMetadataServerCount(isShared ? 3 : 1)
-                .withChunkServerCount(3)
-                .withStoreType(storeType));
+                .withChunkServerCount(3));
         List<LocalNode> servers = fixture.nodes.getChunkServers();
         if (isShared) {
             mountFileSystem(servers.getFirst().getDataDirectory().getParent(), servers.size() * SERVER_CAPACITY_MIB);

@@ -4,7 +4,6 @@ import static io.leasefs.testkit.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
-import io.leasefs.chunkserver.store.StoreType;
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.cluster.LocalNode;
 import io.leasefs.testkit.SeededContent;
@@ -17,18 +16,13 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
-import org.junit.jupiter.params.AfterParameterizedClassInvocation;
-import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.EnumSource;
 
-@ParameterizedClass
-@EnumSource(StoreType.class)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 final class ReplicaHealingTest {
     private static final int FILE_BYTES = 400_000;
@@ -36,19 +30,16 @@ final class ReplicaHealingTest {
 
     private static HealingFixture fixture;
 
-    @Parameter
-    StoreType storeType;
-
     private record Location(Path file, int position) {}
 
-    @BeforeParameterizedClassInvocation
-    static void startCluster(StoreType storeType) throws IOException {
+    @BeforeAll
+    static void startCluster() throws IOException {
         fixture = new HealingFixture(
-                HealingFixture.SETTINGS.withChunkServerCount(4).withDiskCount(2).withStoreType(storeType));
+                HealingFixture.SETTINGS.withChunkServerCount(4).withDiskCount(2));
         fixture.nodes.start();
     }
 
-    @AfterParameterizedClassInvocation
+    @AfterAll
     static void stopCluster() throws IOException {
         fixture.close();
     }

@@ -50,7 +50,9 @@ final class InventoryLoader {
         for (String name : store.disk.listDirectory(ReplicaFileName.DIRECTORY)) {
             ReplicaFileName fileName = ReplicaFileName.parseName(name);
             if (fileName == null) {
-                LOG.warn("Ignoring the unknown file {} on disk {}", name, store.disk.getName());
+                if (!name.endsWith(ReplicaFileImport.PENDING_SUFFIX)) {
+                    LOG.warn("Ignoring the unknown file {} on disk {}", name, store.disk.getName());
+                }
             } else if (fileName.kind() == Kind.TEMPORARY) {
                 deleteTemporaryFile(fileName);
             } else {

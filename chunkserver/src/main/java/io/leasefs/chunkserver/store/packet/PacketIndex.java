@@ -62,7 +62,7 @@ public record PacketIndex(
         return entryCount > other.entryCount || positions[0] < other.positions[0];
     }
 
-    PacketIndex withExtent(long startOffset, long endOffset) {
+    public PacketIndex withExtent(long startOffset, long endOffset) {
         Progress sealedExtent = Progress.newBuilder()
                 .setStartOffset(startOffset)
                 .setEndOffset(endOffset)
