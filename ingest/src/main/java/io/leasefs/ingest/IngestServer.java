@@ -44,6 +44,12 @@ public final class IngestServer {
     /** Without a leader for this long, a server that stops can neither hand over its feeds nor close its files. */
     private static final long LEADER_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
 
+    /** After this time without a response, the leader may have replaced this server without a handover. */
+    private static final long MIN_SILENCE_NANOS = Duration.ofSeconds(2).toNanos();
+
+    /** For this long the receivers of such a server continue, because their successors may not have a key frame yet. */
+    private static final long LINGER_NANOS = Duration.ofSeconds(10).toNanos();
+
     /** Below the limit of a request. */
     private static final int MAX_STATUS_BYTES = 56 << 10;
 
@@ -63,12 +69,15 @@ public final class IngestServer {
     private boolean hasReportedStop;
     private long stopNanos;
     private long lastResponseNanos;
+    private long lastResponseNanoTime;
+    private long lingerEndNanos;
     private String lastFailure = "";
 
     public IngestServer(EventLoop loop, IngestHost host, AsyncClient client, IngestSettings settings) {
         this.loop = loop;
         context = new IngestContext(host, client, settings);
         feeds = new FeedClient(client);
+        lastResponseNanoTime = loop.getNanoTime();
         clock = new PauseTolerantClock(loop, TICK_NANOS);
     }
 
@@ -189,6 +198,10 @@ public final class IngestServer {
 
     private void handleResponse(IngestHeartbeatResponse response) {
         long nowNanos = clock.getNanos();
+        if (loop.getNanoTime() - lastResponseNanoTime >= MIN_SILENCE_NANOS) {
+            lingerEndNanos = nowNanos + LINGER_NANOS;
+        }
+        lastResponseNanoTime = loop.getNanoTime();
         lastResponseNanos = nowNanos;
         lastFailure = "";
         if (!response.getVersion().equals(version) && !(isStopping && nowNanos - stopNanos > HANDOVER_TIMEOUT_NANOS)) {
@@ -232,7 +245,8 @@ public final class IngestServer {
         }
         for (String directory : removedDirectories) {
             LOG.info("{}: no longer received here", directory);
-            Objects.requireNonNull(workersByDirectory.remove(directory)).retireReceivers();
+            FeedWorker worker = Objects.requireNonNull(workersByDirectory.remove(directory));
+ loop.schedule(Math.max(0, lingerEndNanos - nowNanos), worker::retireReceivers);
             sentStatusesByDirectory.remove(directory);
         }
     }

@@ -150,7 +150,7 @@ public record IngestTrial(int cameraCount, int receiverCount, Event event, Durat
         for (FileStatus status : statuses) {
             if (!status.path().endsWith(FileNames.UNPARSED_SUFFIX)) {
                 try (InputStream content = client.openFile(status.path())) {
-                    files.add(NumberedVideo.decodeFile(content));
+                    files.add(NumberedVideo.decodeCameraFile(content));
                 }
             }
         }

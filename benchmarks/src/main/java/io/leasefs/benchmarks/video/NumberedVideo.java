@@ -44,6 +44,15 @@ public final class NumberedVideo {
 
     /** Decodes one file by itself. The decoder's errors go to stderr. It does not close {@code content}. */
     public static DecodedFile decodeFile(InputStream content) throws IOException {
+        return decodeFile(content, "");
+    }
+
+    /** Like {@link #decodeFile}, but accepts timestamps that step back, as ffmpeg's do at the first sender report of RTSP. */
+    public static DecodedFile decodeCameraFile(InputStream content) throws IOException {
+        return decodeFile(content, ",setpts=N/TB");
+    }
+
+    private static DecodedFile decodeFile(InputStream content, String extraFilters) throws IOException {
         Path file = Files.createTempFile("leasefs-video-", "");
         Path errorFile = Files.createTempFile("leasefs-video-", ".log");
         try {
@@ -52,7 +61,7 @@ public final class NumberedVideo {
                             .addAll(splitArguments("ffmpeg -nostdin -v error -threads 1 -i"))
                             .add(file.toString())
                             .addAll(splitArguments("-an -vsync passthrough -f rawvideo -pix_fmt gray"
-                                    + " -vf crop=320:32:0:0,scale=32:1:flags=area -"))
+                                    + " -vf crop=320:32:0:0,scale=32:1:flags=area" + extraFilters + " -"))
                             .build())
                     .redirectError(errorFile.toFile())
                     .start();
