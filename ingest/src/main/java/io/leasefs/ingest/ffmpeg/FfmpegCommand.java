@@ -20,9 +20,12 @@ final class FfmpegCommand {
 
     private FfmpegCommand() {}
 
-    /** The kernel kills the child when the thread that starts it ends. In a session of its own it gets no signal of a terminal. */
+    /**
+     * The kernel kills the child when the thread that starts it ends. It ignores a terminal's signals, so that the server can hand over
+     * its cameras. A session of its own would do that too, but Linux would then give each child the CPU share of the whole server.
+     */
     static ProcessBuilder createProcessBuilder(String executable, List<String> arguments) {
-        var builder = new ProcessBuilder("setpriv", "--pdeathsig", "KILL", "setsid", executable);
+        var builder = new ProcessBuilder("setpriv", "--pdeathsig", "KILL", "env", "--block-signal=INT,QUIT,HUP", executable);
         builder.command().addAll(arguments);
         builder.environment().keySet().retainAll(INHERITED_VARIABLES);
         return builder;
