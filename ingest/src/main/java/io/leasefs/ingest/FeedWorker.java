@@ -119,6 +119,9 @@ final class FeedWorker {
         return !definition.getSource().equals(receiver.definition.getSource())
                 || definition.getSegmentMillis() != receiver.definition.getSegmentMillis()
                 || snapshot.status().getContainer() != receiver.container
+                || (snapshot.needsReconnection()
+                        && replacedReceiver == null
+                        && nowNanos - startNanos >= MIN_RESTART_INTERVAL_NANOS)
                 || (!isWriter && (receiver.isClaimAllowed || snapshot.isOutdated()));
     }
 
@@ -139,9 +142,11 @@ final class FeedWorker {
         if (!status.getLastError().isEmpty()) {
             errorStatus = snapshot.status();
         }
-        // A recorder that fails at each start would otherwise alternate between two states.
-        if (status.getState() == IngestState.STARTING && errorStatus.getState() == IngestState.RECORDER_FAILED) {
-            status.setState(IngestState.RECORDER_FAILED);
+        // A feed whose receivers fail one after the other would otherwise alternate between two states.
+        if (status.getState() == IngestState.STARTING
+                && (errorStatus.getState() == IngestState.RECORDER_FAILED
+                        || errorStatus.getState() == IngestState.BAD_STREAM)) {
+            status.setState(errorStatus.getState());
         } else if (isReceiving(status.getState())) {
             errorStatus = errorStatus.toBuilder().clearState().build();
         }

@@ -246,7 +246,7 @@ public final class IngestServer {
         for (String directory : removedDirectories) {
             LOG.info("{}: no longer received here", directory);
             FeedWorker worker = Objects.requireNonNull(workersByDirectory.remove(directory));
- loop.schedule(Math.max(0, lingerEndNanos - nowNanos), worker::retireReceivers);
+            loop.schedule(Math.max(0, lingerEndNanos - nowNanos), worker::retireReceivers);
             sentStatusesByDirectory.remove(directory);
         }
     }

@@ -30,6 +30,7 @@ final class Receiver implements RecorderListener {
     private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long SLOW_FLUSH_MILLIS = 5000;
+    private static final long MIN_BAD_STREAM_NANOS = TimeUnit.SECONDS.toNanos(30);
     private static final int MAX_ERROR_LENGTH = 500;
 
     /** A standby whose spool was full uploads all of its input. After this time a new one tries to discard it again. */
@@ -38,8 +39,10 @@ final class Receiver implements RecorderListener {
     /**
      * @param status its container is the one that the camera needs
      * @param isOutdated whether this standby holds input that the writer may never store, and must upload it
+     * @param needsReconnection whether the connection delivers frames, but only a new one can copy them correctly
      */
-    record Snapshot(ReceiverStatus status, boolean hasEnded, boolean isOutdated, long nanoTime) {}
+    record Snapshot(
+            ReceiverStatus status, boolean hasEnded, boolean isOutdated, boolean needsReconnection, long nanoTime) {}
 
     /** The spool's end offset and the longest wait, from a time on. */
     private record Window(long startNanoTime, long startOffset, long maxWaitMillis) {}
@@ -66,6 +69,7 @@ final class Receiver implements RecorderListener {
     private boolean isRefused;
     private boolean hasEnded;
     private boolean isOutdated;
+    private boolean needsReconnection;
 
     Receiver(IngestContext context, FeedSpool spool, FeedDefinition definition, IngestContainer container) {
         this.context = context;
@@ -83,11 +87,12 @@ final class Receiver implements RecorderListener {
                         .build(),
                 false,
                 false,
+                false,
                 startNanoTime);
     }
 
     void start() {
-        loop.execute(this::startRecorder);
+        loop.execute(this::connectCamera);
     }
 
     /** Ends the input. The spool is then uploaded and deleted. */
@@ -128,17 +133,28 @@ final class Receiver implements RecorderListener {
         }
     }
 
-    private void startRecorder() {
-        CameraInput input;
+    /** Each frame before the connection is lost, so it does not wait for the syncs of the new spool. */
+    private void connectCamera() {
+        try {
+            var input = new CameraInput(
+                    loop, context.host(), FeedDefinitions.parseSource(definition), container, this::recordError);
+            input.pollCamera();
+            loop.execute(() -> startRecorder(input));
+        } catch (IOException error) {
+            endReceiver(IngestState.RECORDER_FAILED, error);
+            spool.discardSpool();
+        }
+    }
+
+    private void startRecorder(CameraInput input) {
         FeedRecorder recorder;
         try {
-            input = new CameraInput(
-                    loop, context.host(), FeedDefinitions.parseSource(definition), container, this::recordError);
             recorder = spool.startRecorder(definition, container, input, this, error -> {
                 input.abortInput();
                 endReceiver(IngestState.RECORDER_FAILED, error);
             });
         } catch (IOException | RuntimeException error) {
+            input.abortInput();
             endReceiver(IngestState.RECORDER_STALLED, error);
             spool.discardSpool();
             return;
@@ -170,6 +186,13 @@ final class Receiver implements RecorderListener {
         }
         RecorderStatus recorderStatus = recorder.takeStatus();
         IngestState state = judgeState(input, recorderStatus, isWriter);
+        if (input.hasTimestampReset() && !needsReconnection) {
+            recordError("the camera's timestamps have restarted, so another connection replaces this one");
+            needsReconnection = true;
+        }
+        needsReconnection |= state == IngestState.BAD_STREAM
+                && recorderStatus.inputProblem().isPresent()
+                && loop.getNanoTime() - startNanoTime > MIN_BAD_STREAM_NANOS;
         status.clearStoredKeyFrame();
         try {
             if (!isWriter) {
@@ -260,6 +283,6 @@ final class Receiver implements RecorderListener {
     }
 
     private void publishSnapshot() {
-        snapshot = new Snapshot(status.build(), hasEnded, isOutdated, loop.getNanoTime());
+        snapshot = new Snapshot(status.build(), hasEnded, isOutdated, needsReconnection, loop.getNanoTime());
     }
 }

@@ -20,6 +20,9 @@ public interface CameraConnection {
 
     boolean hasBufferedBytes();
 
+    /** Returns whether the camera's timestamps have stepped back, after which the frames of this connection get wrong ones. */
+    boolean hasTimestampReset();
+
     /** Returns null until the last byte has been buffered. */
     @Nullable
     Outcome findOutcome();

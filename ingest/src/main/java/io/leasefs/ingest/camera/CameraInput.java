@@ -82,6 +82,10 @@ public final class CameraInput implements InputSource {
         return connection != null && connection.hasBufferedBytes();
     }
 
+    public boolean hasTimestampReset() {
+        return connection != null && connection.hasTimestampReset();
+    }
+
     /** Ends the input after the frames that have been received. */
     public void requestStop() {
         if (!isStopping) {

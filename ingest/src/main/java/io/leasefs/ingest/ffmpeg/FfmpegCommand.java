@@ -23,9 +23,11 @@ final class FfmpegCommand {
     /**
      * The kernel kills the child when the thread that starts it ends. It ignores a terminal's signals, so that the server can hand over
      * its cameras. A session of its own would do that too, but Linux would then give each child the CPU share of the whole server.
+     * Its lower priority keeps the heartbeats running while hundreds of children start.
      */
     static ProcessBuilder createProcessBuilder(String executable, List<String> arguments) {
-        var builder = new ProcessBuilder("setpriv", "--pdeathsig", "KILL", "env", "--block-signal=INT,QUIT,HUP", executable);
+        var builder = new ProcessBuilder(
+                "setpriv", "--pdeathsig", "KILL", "env", "--block-signal=INT,QUIT,HUP", "nice", executable);
         builder.command().addAll(arguments);
         builder.environment().keySet().retainAll(INHERITED_VARIABLES);
         return builder;

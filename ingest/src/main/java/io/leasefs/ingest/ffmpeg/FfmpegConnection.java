@@ -32,6 +32,7 @@ final class FfmpegConnection implements CameraConnection {
     private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
 
     private boolean isAborted;
+    private volatile boolean hasTimestampReset;
     private volatile @Nullable Outcome outcome;
 
     FfmpegConnection(String executable, FeedSource source, RemuxOptions options, Runnable wakeUp) {
@@ -66,6 +67,11 @@ final class FfmpegConnection implements CameraConnection {
     @Override
     public synchronized boolean hasBufferedBytes() {
         return buffer.position() > 0;
+    }
+
+    @Override
+    public boolean hasTimestampReset() {
+        return hasTimestampReset;
     }
 
     @Override
@@ -118,6 +124,7 @@ final class FfmpegConnection implements CameraConnection {
         try (BufferedReader lines = process.errorReader(ISO_8859_1)) {
             for (String line; (line = lines.readLine()) != null; ) {
                 log.addLine(line);
+                hasTimestampReset = log.hasTimestampReset();
                 if (log.isOutputOpen() && !areOptionsSuitable.isDone()) {
                     areOptionsSuitable.complete(log.getRequiredOptions().equals(options));
                 }

@@ -31,6 +31,12 @@ final class FfmpegLog {
             Pattern.compile("(?i)connection|server returned|failed: \\d{3}|resolve|unreachable|no route");
     private static final Pattern HEADER_FAILURE = Pattern.compile("Could not write header");
 
+    private static final Pattern TIMESTAMP_STEP =
+            Pattern.compile("Non-monoton\\w+ DTS.* previous: (-?\\d{1,18}), current: (-?\\d{1,18})");
+
+    /** A shorter step, as after a sender report of RTSP, has no effect after that time. */
+    private static final long MAX_TIMESTAMP_STEP_MILLIS = 1000;
+
     private final FeedSource source;
     private final RemuxOptions options;
     private final Set<String> videoCodecs = new HashSet<>();
@@ -42,6 +48,7 @@ final class FfmpegLog {
     private boolean hasNetworkFailure;
     private boolean hasHeaderFailure;
     private boolean lacksParameters;
+    private boolean hasTimestampReset;
 
     FfmpegLog(FeedSource source, RemuxOptions options) {
         this.source = source;
@@ -53,7 +60,17 @@ final class FfmpegLog {
         return isOutputOpen;
     }
 
+    /** ffmpeg takes the timestamps of a script for continuous. After a step back it gives each frame those of the previous one. */
+    boolean hasTimestampReset() {
+        return hasTimestampReset;
+    }
+
     void addLine(String line) {
+        Matcher step = TIMESTAMP_STEP.matcher(line);
+        long ticksPerMilli = options.container() == IngestContainer.MATROSKA ? 1 : 90;
+        hasTimestampReset |= step.find()
+                && Long.parseLong(step.group(1)) - Long.parseLong(step.group(2))
+                        > MAX_TIMESTAMP_STEP_MILLIS * ticksPerMilli;
         isInputOpen |= line.startsWith("[info] Input #0");
         isOutputOpen |= line.startsWith("[info] Output #0");
         lacksParameters |= line.contains("Could not find codec parameters") && line.contains("Video:");

@@ -45,6 +45,8 @@ public final class IngestNode implements IngestHost, AutoCloseable {
     private final SpoolDirectory lockedDirectory;
     private final ExecutorService diskExecutor = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("spool-sync").factory());
+    private final EventLoop serverLoop = new ThreadEventLoop("ingest", Runnable::run);
+    private final TaskLimiter feedLimiter = new TaskLimiter(Runtime.getRuntime().availableProcessors(), serverLoop);
     private final LeaseFsClient client;
     private final IngestServer server;
 
@@ -64,7 +66,7 @@ public final class IngestNode implements IngestHost, AutoCloseable {
                 .withOperationTimeout(CLIENT_TIMEOUT)
                 .withFlushTimeout(CLIENT_TIMEOUT);
         client = LeaseFsClient.connect(clientConfig);
-        server = new IngestServer(new ThreadEventLoop("ingest"), this, client.getAsyncClient(), settings);
+        server = new IngestServer(serverLoop, this, client.getAsyncClient(), settings);
     }
 
     public static IngestNode startNode(IngestConfig config) throws IOException {
@@ -98,7 +100,7 @@ public final class IngestNode implements IngestHost, AutoCloseable {
 
     @Override
     public EventLoop createLoop() {
-        return new ThreadEventLoop("feed");
+        return new ThreadEventLoop("feed", feedLimiter);
     }
 
     @Override

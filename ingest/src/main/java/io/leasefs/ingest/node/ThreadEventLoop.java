@@ -3,6 +3,7 @@ package io.leasefs.ingest.node;
 import io.leasefs.protocol.runtime.EventLoop;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -17,9 +18,12 @@ final class ThreadEventLoop implements EventLoop {
     private static final SecureRandom SEEDS = new SecureRandom();
 
     private final ScheduledThreadPoolExecutor executor;
+    private final Executor taskRunner;
     private final RandomGenerator random = new SplittableRandom(SEEDS.nextLong());
 
-    ThreadEventLoop(String threadName) {
+    /** {@code taskRunner} runs each task on the calling thread. */
+    ThreadEventLoop(String threadName, Executor taskRunner) {
+        this.taskRunner = taskRunner;
         executor = new ScheduledThreadPoolExecutor(
                 1, Thread.ofPlatform().daemon().name(threadName).factory(), new ThreadPoolExecutor.DiscardPolicy());
         executor.setRemoveOnCancelPolicy(true);
@@ -57,9 +61,9 @@ final class ThreadEventLoop implements EventLoop {
         return random;
     }
 
-    private static void runTask(Runnable task) {
+    private void runTask(Runnable task) {
         try {
-            task.run();
+            taskRunner.execute(task);
         } catch (RuntimeException | Error error) {
             LOG.error("Uncaught exception on {}", Thread.currentThread().getName(), error);
         }

@@ -55,6 +55,12 @@ public final class IngestManager {
     /** A server gets feeds from the rebalancer once it has been live for this long. */
     private static final long MIN_UPTIME_NANOS = Duration.ofSeconds(10).toNanos();
 
+    /** An overloaded server falls silent again and again. Each feed that moved to it would add to the overload. */
+    private static final long UNSTABLE_RETURN_INTERVAL_NANOS =
+            Duration.ofSeconds(20).toNanos();
+
+    private static final long UNSTABLE_PERIOD_NANOS = Duration.ofSeconds(15).toNanos();
+
     private static final long SERVER_RETENTION_NANOS = Duration.ofMinutes(10).toNanos();
     private static final int MAX_PLANS_PER_TICK = 1000;
     private static final int MAX_MOVE_COUNT = 16;
@@ -117,6 +123,12 @@ public final class IngestManager {
             hasServerJoined = true;
             nextRetryNanos = nowNanos;
         }
+        if (!member.isLive && heartbeat.getVersion().getTermNonce() != 0) {
+            member.isUnstable = nowNanos - member.returnNanos < UNSTABLE_RETURN_INTERVAL_NANOS;
+            member.returnNanos = nowNanos;
+        }
+        member.isUnstable &= nowNanos - member.returnNanos < UNSTABLE_PERIOD_NANOS
+                && heartbeat.getVersion().getTermNonce() != 0;
         if (!member.isLive || member.isStopping != heartbeat.getIsStopping()) {
             changedDirectories.addAll(member.getStatuses().keySet());
         }

@@ -36,6 +36,12 @@ final class IngestMember {
     long deadlineNanos;
     long drainBytes;
 
+    /** The last return of the same process from a silence. */
+    long returnNanos = Long.MIN_VALUE / 2;
+
+    /** It has returned twice within a short time, and has not been live for long since. */
+    boolean isUnstable;
+
     /** The feeds that edits in flight add. */
     int proposedFeedCount;
 
@@ -66,7 +72,7 @@ final class IngestMember {
     }
 
     boolean acceptsFeed() {
-        return isLive && !isStopping && statusesByDirectory.size() + proposedFeedCount < maxFeedCount;
+        return isLive && !isStopping && !isUnstable && statusesByDirectory.size() + proposedFeedCount < maxFeedCount;
     }
 
     /** Returns the load relative to {@link #maxFeedCount}, after {@code addedWeight}. It needs a heartbeat. */

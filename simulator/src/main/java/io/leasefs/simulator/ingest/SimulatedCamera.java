@@ -88,6 +88,11 @@ final class SimulatedCamera {
         }
 
         @Override
+        public boolean hasTimestampReset() {
+            return false;
+        }
+
+        @Override
         public @Nullable Outcome findOutcome() {
             return endFrameNumber == Integer.MAX_VALUE
                     ? null

@@ -1,6 +1,7 @@
 package io.leasefs.verification.ingest;
 
 import static io.leasefs.testkit.Conditions.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.client.FileStatus;
@@ -58,6 +59,28 @@ class CameraProtocolTest extends IngestFixture {
         startEncoder(H264 + " -c:a mp2 -f mpegts " + url + "?pkt_size=1316");
         addFeed("/udp", url);
         assertRecordingPlays("/udp", ".ts", true);
+    }
+
+    @Test
+    void reconnectsAfterRestartOfEncoderWithinOneConnection() throws Exception {
+        String url = "udp://" + MediaMtx.findUdpAddress();
+        String output = " -an -f mpegts " + url + "?pkt_size=1316";
+        Process encoder = startEncoder(H264 + " -output_ts_offset 1000" + output);
+        addFeed("/udp", url);
+        waitForState("/udp", IngestState.RECORDING);
+
+        encoder.destroyForcibly().waitFor();
+        startEncoder(" -c:v mpeg2video -g 25 -b:v 2M" + output);
+
+        waitUntil("a file has the new codec", () -> {
+            try (InputStream content =
+                    cluster.client().openFile(findLargestFile("/udp").path())) {
+                Path file = Files.write(directory.resolve("recording"), content.readNBytes(100_000));
+                Process probe = new ProcessBuilder("ffprobe", "-v", "quiet", "-show_streams", file.toString()).start();
+                return new String(probe.getInputStream().readAllBytes(), UTF_8).contains("codec_name=mpeg2video");
+            }
+        });
+        assertRecordingPlays("/udp", ".ts", false);
     }
 
     @Test
