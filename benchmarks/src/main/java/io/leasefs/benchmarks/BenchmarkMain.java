@@ -32,6 +32,7 @@ public final class BenchmarkMain {
                 FeedsCommand.class,
                 RecordingCommand.class,
                 IngestCommand.class,
+                FootageCommand.class,
                 StreamsCommand.class,
                 FilesCommand.class,
                 NamespaceCommand.class,
