@@ -1,5 +1,6 @@
 package io.leasefs.media;
 
+import io.leasefs.media.time.Continuity;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.leasefs.media.parser.ContainerParser;
@@ -137,8 +138,8 @@ public final class BoundaryScanner {
         }
 
         @Override
-        public void startPrimaryFrame(long offset, long bufferedMillis, boolean isTimestampJump) {
-            timer.startFrame(offset, bufferedMillis, isTimestampJump);
+        public void startPrimaryFrame(long offset, long tableBytes, long bufferedMillis, Continuity continuity) {
+            timer.startFrame(offset, tableBytes, bufferedMillis, continuity);
         }
 
         @Override

@@ -30,8 +30,7 @@ public final class Containers {
         var scanner = new MediaScanner(InputFormat.MPEGTS, ScanPosition.createStart(0), event -> {});
         scanner.scanBytes(head);
         scanner.endInput(true);
-        return TransportStreamContainer.parseHeader(
-                head, scanner.getPosition().header(), Containers::readFirstKeyFrame);
+        return TransportStreamContainer.parseHeader(scanner.getPosition().header(), Containers::readFirstKeyFrame);
     }
 
     private static ByteString readFirstKeyFrame(ByteString header, InputStream input, long offset) throws IOException {

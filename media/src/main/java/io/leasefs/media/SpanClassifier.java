@@ -1,5 +1,6 @@
 package io.leasefs.media;
 
+import io.leasefs.media.time.Continuity;
 import io.leasefs.media.parser.KeyFrame;
 import io.leasefs.media.parser.ParserListener;
 import io.leasefs.media.scan.EntryPoint;
@@ -231,9 +232,9 @@ final class SpanClassifier implements ParserListener {
     }
 
     @Override
-    public void startPrimaryFrame(long offset, long bufferedMillis, boolean isTimestampJump) {
+    public void startPrimaryFrame(long offset, long tableBytes, long bufferedMillis, Continuity continuity) {
         if (!isLoadingHeader) {
-            timer.startFrame(offset, bufferedMillis, isTimestampJump);
+            timer.startFrame(offset, tableBytes, bufferedMillis, continuity);
         }
     }
 

@@ -1,5 +1,11 @@
 package io.leasefs.simulator;
 
+import java.io.IOException;
+import io.leasefs.protocol.CaptureRuns;
+import io.leasefs.protocol.wire.CaptureRun;
+import io.leasefs.protocol.CaptureMarks;
+import io.leasefs.protocol.CaptureMark;
+import java.util.ArrayList;
 import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.SealedExtents;
@@ -87,6 +93,8 @@ public final class ReplicaInspector {
         private final ChunkId chunkId;
         private final long version;
         private final long endOffset;
+        private final long startOffset;
+        private final List<CaptureMark> packetMarks = new ArrayList<>();
         private long offset;
         private boolean isAnswered;
         private @Nullable String problem;
@@ -95,7 +103,8 @@ public final class ReplicaInspector {
             this.chunkId = chunkId;
             SealedExtents extents = cluster.getFile(chunkId.fileId()).extents();
             version = extents.getVersion(chunkId.chunkIndex());
-            offset = extents.getStartOffset(chunkId.chunkIndex());
+            startOffset = extents.getStartOffset(chunkId.chunkIndex());
+            offset = startOffset;
             endOffset = extents.getEndOffset(chunkId.chunkIndex());
         }
 
@@ -106,23 +115,40 @@ public final class ReplicaInspector {
                     process.connect(Protocols.READ, server.getHost().getAddress(), process.createLoop(), this);
             while (offset < endOffset && problem == null) {
                 long requestedOffset = offset;
-                isAnswered = false;
-                connection.send(ReadRequest.newBuilder()
-                        .setRequestId(offset + 1)
-                        .setFileId(chunkId.fileId())
-                        .setChunkIndex(chunkId.chunkIndex())
-                        .setVersion(version)
-                        .setGrant(SimulatedCredentials.signReadGrant(chunkId.fileId()))
-                        .setOffset(offset)
-                        .setLength((int) Math.min(endOffset - offset, Protocols.MAX_READ_BYTES))
-                        .build());
-                cluster.getScheduler().runUntil(() -> isAnswered, READ_TIMEOUT);
+                sendRequest(connection, ReadRequest.newBuilder().setOffset(offset).setLength((int) Math.min(endOffset - offset, Protocols.MAX_READ_BYTES)));
                 if (offset == requestedOffset && problem == null) {
                     problem = "no bytes at offset " + offset;
                 }
             }
+            if (problem == null && !packetMarks.isEmpty()) {
+                sendRequest(connection, ReadRequest.newBuilder().setOffset(startOffset).setMarksEndOffset(endOffset));
+            }
             connection.close();
-            return problem;
+            return problem == null ? findUnsummarizedMark() : problem;
+        }
+
+        private void sendRequest(Connection<ReadRequest> connection, ReadRequest.Builder request) {
+            isAnswered = false;
+            connection.send(request.setRequestId(offset + 1)
+                    .setFileId(chunkId.fileId())
+                    .setChunkIndex(chunkId.chunkIndex())
+                    .setVersion(version)
+                    .setGrant(SimulatedCredentials.signReadGrant(chunkId.fileId()))
+                    .build());
+            cluster.getScheduler().runUntil(() -> isAnswered, READ_TIMEOUT);
+        }
+
+        /** A timeline would hide a mark that no run of its file covers. The leader rounds times down to 10 ms. */
+        private @Nullable String findUnsummarizedMark() {
+            FileInode file = cluster.getFile(chunkId.fileId());
+            List<CaptureRun> runs = file.listCaptureRuns();
+            return packetMarks.stream()
+                    .filter(mark -> mark.offset() < file.flushPoint() && runs.stream().noneMatch(run -> run.getStartOffset() <= mark.offset()
+                            && mark.offset() < run.getEndOffset()
+                            && CaptureRuns.overlapsRange(run, mark.getEpochMillis() - 9, mark.getEpochMillis())))
+                    .findFirst()
+                    .map(mark -> "no run covers " + mark)
+                    .orElse(null);
         }
 
         @Override
@@ -130,6 +156,11 @@ public final class ReplicaInspector {
             isAnswered = true;
             problem = response.hasFailure() ? response.getFailure().getMessage() : null;
             try {
+                if (response.getMarksEndOffset() != 0) {
+                    List<CaptureMark> indexedMarks = CaptureMarks.decodeFrom(payload.nioBuffer()).listMarks();
+                    problem = indexedMarks.equals(packetMarks) ? null : "its index has " + indexedMarks + ", expected " + packetMarks;
+                    return;
+                }
                 for (int index = 0; index < payload.writerIndex() && offset < endOffset; ) {
                     int packetLength = Packets.verifyPacket(payload, index, chunkId.fileId());
                     long packetStart = Packets.getStartOffset(payload, index);
@@ -138,6 +169,9 @@ public final class ReplicaInspector {
                         problem = "the packet at offset %d has %s".formatted(packetStart, time);
                     }
                     int length = (int) (Math.min(endOffset, Packets.getEndOffset(payload, index)) - offset);
+                    if (time != null && packetStart == offset && length > 0) {
+                        packetMarks.add(new CaptureMark(packetStart, time));
+                    }
                     if (packetStart <= offset && length > 0) {
                         int dataIndex = Packets.getPayloadIndex(payload, index) + (int) (offset - packetStart);
                         byteChecker.checkBytes(
@@ -146,7 +180,7 @@ public final class ReplicaInspector {
                     }
                     index += packetLength;
                 }
-            } catch (LeaseFsException error) {
+            } catch (IOException error) {
                 problem = error.getMessage();
             }
         }

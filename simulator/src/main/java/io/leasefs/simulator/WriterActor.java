@@ -23,7 +23,7 @@ final class WriterActor extends Actor {
 
     /** A capture time is a function of its offset, so that {@link ReplicaInspector} can check it. */
     static CaptureTime createCaptureTime(long offset) {
-        return new CaptureTime(offset + 1, offset % 2 == 0, offset % 3 == 0);
+        return new CaptureTime(1000 * (offset + 1), offset % 2 == 0, offset % 3 == 0);
     }
 
     @Override

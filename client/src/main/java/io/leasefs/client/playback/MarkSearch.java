@@ -40,7 +40,7 @@ final class MarkSearch {
 
     /** Returns the first cut at or after {@code timeMillis} if that is not after {@code maxMillis}, or else the previous one. */
     static CompletableFuture<Cut> findEnd(Run run, long timeMillis, long maxMillis) {
-        if (timeMillis >= run.endMillis()) {
+        if (timeMillis > run.endMillis()) {
             return CompletableFuture.completedFuture(run.getEnd());
         }
         if (run.isEstimated()) {

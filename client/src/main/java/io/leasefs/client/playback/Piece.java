@@ -6,6 +6,14 @@ package io.leasefs.client.playback;
  * @param isContinuation its frames follow those of the previous piece, so it need not start with a key frame
  */
 record Piece(Run run, Cut start, Cut end, boolean isContinuation) {
+    /** The service description, association and map tables, in the largest packets. */
+    private static final int MAX_TABLE_BYTES = 3 * 204;
+
+    /** A file of MPEG-TS can end with the tables of the next key frame, which have that frame's mark. */
+    static boolean hasOnlyTables(Cut start, Cut end) {
+        return end.timeMillis() <= start.timeMillis() && end.offset() - start.offset() <= MAX_TABLE_BYTES;
+    }
+
     Run toRun() {
         return new Run(
                 run.file(),

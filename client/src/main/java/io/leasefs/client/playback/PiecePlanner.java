@@ -63,7 +63,9 @@ final class PiecePlanner {
                 boolean isContinuation = selection.isContinuation
                         && !pieces.isEmpty()
                         && pieces.get(pieces.size() - 1).run().equals(selections.get(index - 1).run);
-                pieces.add(new Piece(selection.run, starts.get(index), ends.get(index), isContinuation));
+                if (selection.isContinuation || starts.get(index).offset() == selection.run.startOffset() || !Piece.hasOnlyTables(starts.get(index), ends.get(index))) {
+pieces.add(new Piece(selection.run, starts.get(index), ends.get(index), isContinuation));
+}
             }
         }
         return pieces;

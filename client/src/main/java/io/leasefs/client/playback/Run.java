@@ -19,7 +19,7 @@ record Run(
         boolean isLive,
         int clockStepCount) {
     /** Two runs are one span if no more than this lies between the last frame of one and the first of the other. */
-    static final long JOIN_TOLERANCE_MILLIS = 250;
+    static final long JOIN_TOLERANCE_MILLIS = 100;
 
     long getJoinTolerance() {
         return isEstimated ? CaptureTimer.MAX_PAUSE_MILLIS : JOIN_TOLERANCE_MILLIS;

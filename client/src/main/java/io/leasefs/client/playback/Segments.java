@@ -1,5 +1,6 @@
 package io.leasefs.client.playback;
 
+import io.leasefs.media.time.CaptureTimer;
 import com.google.common.collect.Iterables;
 import io.leasefs.media.scan.ContainerFormat;
 import io.leasefs.media.splice.Container;
@@ -50,10 +51,9 @@ final class Segments {
     private static void addSegment(List<Segment> segments, Piece piece, Cut start, Cut end) throws IOException {
         Recording file = piece.run().file();
         Container container = file.requireContainer();
-        // A player that ignores the separate header of MPEG-TS needs it in the first segment.
-        long startOffset = Math.max(
-                start.offset(), container.getFormat() == ContainerFormat.MPEG_TS ? 0 : container.getHeaderBytes());
-        if (startOffset < end.offset()) {
+        int headerBytes = container.getHeaderBytes();
+        long startOffset = Math.max(start.offset(), headerBytes);
+        if (startOffset < end.offset() && !(container.getFormat() == ContainerFormat.MPEG_TS && start.offset() > piece.start().offset() && Piece.hasOnlyTables(start, end))) {
             boolean isDiscontinuity = start.equals(piece.start())
                     && !segments.isEmpty()
                     && (!piece.isContinuation() || piece.run().isDiscontinuity());
@@ -61,7 +61,7 @@ final class Segments {
                     file.getPath(),
                     file.getFileId(),
                     container.getFormat(),
-                    container.getHeaderBytes(),
+                    headerBytes,
                     startOffset,
                     end.offset(),
                     start.timeMillis(),

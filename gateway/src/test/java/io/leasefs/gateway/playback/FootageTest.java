@@ -134,8 +134,8 @@ class FootageTest {
     void showsPausesOfOpenAndRecoveredFile(Format format) throws Exception {
         Source source = feed.encodeSource(format, 9, "");
         Upload upload = feed.startUpload(source);
-        upload.writeSeconds(0, 3, 0);
-        upload.writeSeconds(3, 6, 10);
+        upload.writeBeforePause(0, 3, 0, 10);
+        upload.writeBeforePause(3, 6, 10, 20);
         upload.writeSeconds(6, 9, 20);
 
         Timeline openTimeline = feed.footage.getTimeline(TimeRange.ALL);

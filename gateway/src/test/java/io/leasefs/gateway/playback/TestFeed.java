@@ -136,9 +136,16 @@ public final class TestFeed {
 
         /** Writes and flushes a part of the source, whose first frame is captured at {@code startSeconds}. MP4 arrives a fragment late. */
         public void writeSeconds(int firstSecond, int endSecond, double startSeconds) throws IOException {
+            writeBeforePause(firstSecond, endSecond, startSeconds, 0);
+        }
+
+        /** Like {@link #writeSeconds}, for a camera that then pauses until {@code resumeSeconds}. */
+        void writeBeforePause(int firstSecond, int endSecond, double startSeconds, double resumeSeconds) throws IOException {
             int unitCount = source.format == Format.TS ? 25 : 1;
             for (int index = firstSecond * unitCount; index < endSecond * unitCount; index++) {
-                nowMillis = getTime(startSeconds
+                // The encoder has held the fragment in which a pause began.
+                boolean isHeld = source.format == Format.MP4 && index == endSecond - 1 && resumeSeconds > 0;
+                nowMillis = isHeld ? getTime(resumeSeconds).toEpochMilli() : getTime(startSeconds
                                 + (double) index / unitCount
                                 - firstSecond
                                 + (source.format == Format.MP4 ? 1 : 0))

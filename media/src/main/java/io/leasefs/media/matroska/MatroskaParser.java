@@ -1,5 +1,6 @@
 package io.leasefs.media.matroska;
 
+import io.leasefs.media.time.Continuity;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.ByteString;
@@ -310,9 +311,9 @@ public final class MatroskaParser extends ElementParser {
             return;
         }
         if (isFirstVideoBlockPending && listener.getBoundary() <= clusterOffset) {
-            listener.startPrimaryFrame(clusterOffset, 0, false);
+            listener.startPrimaryFrame(clusterOffset, 0, 0, Continuity.CONTINUOUS);
         } else if (clusterEndOffset == 0) {
-            listener.startPrimaryFrame(blockOffset, 0, false);
+            listener.startPrimaryFrame(blockOffset, 0, 0, Continuity.CONTINUOUS);
         }
         if (isKeyFrame) {
             listener.markKeyFrame();

@@ -1,5 +1,8 @@
 package io.leasefs.media.mp4;
 
+import io.leasefs.media.time.Continuity;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.leasefs.media.codec.FrameHeaders;
 import io.leasefs.media.codec.KeyFrameType;
@@ -270,15 +273,19 @@ public final class FragmentedMp4Parser extends ElementParser {
         timedUnitOffset = unitOffset;
         // A muxer extends the last frame before a pause up to the next frame.
         long maxTicks = timescale * CaptureTimer.MAX_PAUSE_MILLIS / 1000;
-        double ticks = tracks.stream()
-                .mapToDouble(track -> track.sumDurations(maxTicks))
-                .sum();
+        double ticks = 0;
+        boolean hasPause = false;
+        for (TrackRun run : Iterables.concat(Lists.transform(tracks, TrackFragment::getRuns))) {
+            long sampleCount = hasPause ? 0 : run.countSamplesUpTo(maxTicks);
+            ticks += run.sumDurations(sampleCount);
+            hasPause |= sampleCount < run.getSampleCount();
+        }
         long step = tracks.get(0).getStartTime() - primaryEndTime;
         primaryEndTime = tracks.get(tracks.size() - 1).getEndTime();
         listener.startPrimaryFrame(
-                unitOffset,
+                unitOffset, 0,
                 (long) Math.min(MAX_BUFFERED_MILLIS, ticks * 1000 / timescale),
-                tracks.get(0).hasStartTime() && Math.abs(step) > maxTicks);
+                tracks.get(0).hasStartTime() && Math.abs(step) > maxTicks ? Continuity.JUMP : hasPause ? Continuity.INNER_PAUSE : Continuity.CONTINUOUS);
         if (tracks.stream().anyMatch(track -> track.findFirstKeyFrame() != null)) {
             listener.markKeyFrame();
         }

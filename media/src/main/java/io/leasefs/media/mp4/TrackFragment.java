@@ -174,11 +174,6 @@ public final class TrackFragment {
         return runs.stream().mapToLong(TrackRun::getSampleCount).sum();
     }
 
-    /** Omits the samples that last longer than {@code maxDuration}. */
-    double sumDurations(long maxDuration) {
-        return runs.stream().mapToDouble(run -> run.sumDurations(maxDuration)).sum();
-    }
-
     long getEndOffset() {
         return endOffset;
     }

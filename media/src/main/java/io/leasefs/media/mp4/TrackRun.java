@@ -59,15 +59,19 @@ final class TrackRun {
         return startTime + sumField(DURATION_PRESENT, defaults.duration());
     }
 
-    /** Omits the samples that last longer than {@code maxDuration}. */
-    double sumDurations(long maxDuration) {
+    /** Counts the samples before the first that lasts longer than {@code maxDuration}. */
+    long countSamplesUpTo(long maxDuration) {
         if ((flags & DURATION_PRESENT) == 0) {
-            return defaults.duration() > maxDuration ? 0 : (double) sampleCount * defaults.duration();
+            return defaults.duration() > maxDuration ? 0 : sampleCount;
         }
-        return IntStream.range(0, (int) sampleCount)
-                .mapToDouble(sampleIndex -> getField(sampleIndex, DURATION_PRESENT, 0))
-                .filter(duration -> duration <= maxDuration)
-                .sum();
+        return IntStream.range(0, (int) sampleCount).takeWhile(index -> getField(index, DURATION_PRESENT, 0) <= maxDuration).count();
+    }
+
+    /** Returns the duration of the first {@code count} samples. */
+    double sumDurations(long count) {
+        return (flags & DURATION_PRESENT) == 0
+                ? (double) count * defaults.duration()
+                : IntStream.range(0, (int) count).mapToDouble(index -> getField(index, DURATION_PRESENT, 0)).sum();
     }
 
     /** Returns whether all samples after {@code sample} have its flags. */

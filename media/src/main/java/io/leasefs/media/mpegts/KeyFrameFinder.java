@@ -1,5 +1,6 @@
 package io.leasefs.media.mpegts;
 
+import io.leasefs.media.time.Continuity;
 import com.google.protobuf.ByteString;
 import io.leasefs.media.codec.Codec;
 import io.leasefs.media.codec.FrameHeaders;
@@ -113,13 +114,10 @@ final class KeyFrameFinder {
         pendingStartOffset = Long.MAX_VALUE;
     }
 
-    void startFrame(ElementaryStream stream, TransportPacket packet, boolean isPrimary) {
+    /** {@code tablesOffset} is the start of the table packets directly before the frame, or -1. */
+    void startFrame(ElementaryStream stream, TransportPacket packet, boolean isPrimary, long tablesOffset) {
         if (isPrimary) {
-            long time = packet.getDecodingTime();
-            long step = time < 0 || lastDecodingTime < 0 ? 0 : TransportPacket.subtractTimes(time, lastDecodingTime);
-            lastDecodingTime = time < 0 ? lastDecodingTime : time;
-            listener.startPrimaryFrame(
-                    stream.getUnitOffset(), 0, step < -MAX_REORDERING_TICKS || step > MAX_PAUSE_TICKS);
+            reportPrimaryFrame(stream, packet, tablesOffset);
         }
         if (stream.isVideo()) {
             listener.addVideoFrames(stream.pid, isPrimary, 1);
@@ -233,6 +231,21 @@ final class KeyFrameFinder {
         return primaryTrack == null || tables.getCodec(primaryTrack.pid) != primaryTrack.codec
                 ? tables.getPackets()
                 : tables.getPackets().concat(createParameterSetPackets(primaryTrack, 0));
+    }
+
+    /** The mark of a flagged key frame includes the tables before it, so that a segment of a playlist plays by itself. */
+    private void reportPrimaryFrame(ElementaryStream stream, TransportPacket packet, long tablesOffset) {
+        long time = packet.getDecodingTime();
+        long step = time < 0 || lastDecodingTime < 0 ? 0 : TransportPacket.subtractTimes(time, lastDecodingTime);
+        lastDecodingTime = time < 0 ? lastDecodingTime : time;
+        boolean startsAtTables = stream.isRandomAccessPoint() && tablesOffset >= listener.getBoundary() && tablesOffset < stream.getUnitOffset();
+        listener.startPrimaryFrame(
+                startsAtTables ? tablesOffset : stream.getUnitOffset(), startsAtTables ? stream.getUnitOffset() - tablesOffset : 0,
+                0,
+                step < -MAX_REORDERING_TICKS || step > MAX_PAUSE_TICKS ? Continuity.JUMP : Continuity.CONTINUOUS);
+        if (startsAtTables) {
+            listener.markKeyFrame();
+        }
     }
 
     private void startInspection(Track track, ElementaryStream stream, TransportPacket packet, boolean isPrimary) {

@@ -131,16 +131,16 @@ final class Multiplex {
         if (tables.isTablePid(packet.getPid())) {
             addTablePacket(packet, hasPayload, startOffset);
         } else {
-            boolean followsTables = tableRunOffset >= 0;
+            long precedingTablesOffset = tableRunOffset;
             tableRunOffset = -1;
             if (hasPayload && tablesOffset >= 0) {
                 checkForRestart(packet, startOffset);
             }
             if (hasPayload) {
-                if (followsTables) {
+                if (precedingTablesOffset >= 0) {
                     candidates.addLast(startOffset);
                 }
-                addStreamPacket(packet, startOffset);
+                addStreamPacket(packet, startOffset, precedingTablesOffset);
             } else if (!candidates.isEmpty() && candidates.getLast() == startOffset && tablesOffset < 0) {
                 candidates.removeLast();
             }
@@ -232,7 +232,7 @@ final class Multiplex {
         confirmCandidates();
     }
 
-    private void addStreamPacket(TransportPacket packet, long startOffset) {
+    private void addStreamPacket(TransportPacket packet, long startOffset, long precedingTablesOffset) {
         hasStreamPacket = true;
         long endOffset = startOffset + layout.totalBytes;
         ElementaryStream stream = streams.computeIfAbsent(packet.getPid(), ElementaryStream::new);
@@ -248,7 +248,7 @@ final class Multiplex {
                 }
             }
             case CONTINUATION -> refuteCandidates(stream.refutableOffset);
-            case FRAME_START -> startFrame(stream, packet);
+            case FRAME_START -> startFrame(stream, packet, precedingTablesOffset);
         }
         boolean isPrimary = stream.equals(primaryStream);
         if (event != ElementaryStream.Event.NONE) {
@@ -268,7 +268,7 @@ final class Multiplex {
         }
     }
 
-    private void startFrame(ElementaryStream stream, TransportPacket packet) {
+    private void startFrame(ElementaryStream stream, TransportPacket packet, long precedingTablesOffset) {
         long frameOffset = stream.getUnitOffset();
         refuteCandidates(frameOffset + 1);
         keyFrameFinder.endFrame(stream.pid);
@@ -291,7 +291,7 @@ final class Multiplex {
         if (primaryStream == null || getRank(stream) > getRank(primaryStream)) {
             primaryStream = stream;
         }
-        keyFrameFinder.startFrame(stream, packet, stream.equals(primaryStream));
+        keyFrameFinder.startFrame(stream, packet, stream.equals(primaryStream), precedingTablesOffset);
         if (stream.equals(primaryStream)) {
             primaryFrameCountSinceBoundary = Math.min(primaryFrameCountSinceBoundary + 1, MAX_FRAME_COUNT_PER_BOUNDARY);
             primaryFrameOffset =

@@ -26,28 +26,23 @@ public final class TransportStreamContainer implements Container {
 
     final KeyFrameSearch search;
 
-    private final int headerBytes;
-
     /** Finds the first key frame of a range. */
     public interface KeyFrameSearch {
         /** Reads past that key frame, and returns its header and the bytes that were read from it on. They are empty without one. */
         ByteString readFirstKeyFrame(ByteString header, InputStream input, long offset) throws IOException;
     }
 
-    private TransportStreamContainer(PacketLayout layout, ByteString header, KeyFrameSearch search, ByteBuffer head) {
+    private TransportStreamContainer(PacketLayout layout, ByteString header, KeyFrameSearch search) {
         this.layout = layout;
         this.header = header;
         this.search = search;
-        List<Timestamp> timestamps = listTimestamps(head);
-        int frameIndex = timestamps.isEmpty() ? 0 : timestamps.get(0).index();
-        headerBytes = frameIndex % layout.totalBytes == 0 ? frameIndex : 0;
     }
 
-    /** Returns null unless {@code header}, which a scan of {@code head} gave, consists of transport packets. */
-    public static @Nullable Container parseHeader(ByteBuffer head, ByteString header, KeyFrameSearch search) {
+    /** Returns null unless {@code header}, the result of a scan, consists of transport packets. */
+    public static @Nullable Container parseHeader(ByteString header, KeyFrameSearch search) {
         PacketLayout layout =
                 header.isEmpty() ? null : PacketLayout.findHeaderLayout(ByteBuffer.wrap(header.toByteArray()));
-        return layout == null ? null : new TransportStreamContainer(layout, header, search, head);
+        return layout == null ? null : new TransportStreamContainer(layout, header, search);
     }
 
     @Override
@@ -57,7 +52,7 @@ public final class TransportStreamContainer implements Container {
 
     @Override
     public int getHeaderBytes() {
-        return headerBytes;
+        return 0;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.leasefs.media.parser;
 
+import io.leasefs.media.time.Continuity;
 import io.leasefs.media.scan.Problem;
 import io.leasefs.media.scan.Replacement;
 import java.nio.ByteBuffer;
@@ -52,7 +53,7 @@ public interface ParserListener {
     }
 
     /** See {@link io.leasefs.media.time.CaptureTimer#startFrame}. Also reported without {@link #needsKeyFrames}. */
-    default void startPrimaryFrame(long offset, long bufferedMillis, boolean isTimestampJump) {}
+    default void startPrimaryFrame(long offset, long tableBytes, long bufferedMillis, Continuity continuity) {}
 
     /** The last {@link #startPrimaryFrame} has a key frame. Also reported without {@link #needsKeyFrames}, and early in a large frame. */
     default void markKeyFrame() {}

@@ -14,7 +14,7 @@ public interface Container {
 
     ContainerFormat getFormat();
 
-    /** Returns the length of the start of the file that a player needs before any frame. */
+    /** Returns the length of the start of the file that a player needs before any segment. MPEG-TS repeats its header instead. */
     int getHeaderBytes();
 
     /** Returns the timestamps in {@code bytes}, which can start at any offset of the file. */

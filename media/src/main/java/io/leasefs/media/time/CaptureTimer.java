@@ -44,6 +44,7 @@ public final class CaptureTimer {
     private long frameEndMillis;
     private long lastArrivalMillis;
     private boolean isInterrupted = true;
+    private boolean followsPause;
     private boolean isClockStepPending;
     private boolean isKeyMarkRequired;
 
@@ -79,12 +80,15 @@ public final class CaptureTimer {
     }
 
     /**
-     * A frame of the primary stream starts, or a fragment that its encoder has buffered for {@code bufferedMillis}.
+     * A frame of the primary stream starts, or a fragment that its encoder has buffered for {@code bufferedMillis}, up to any pause in it.
      *
-     * @param isTimestampJump whether its timestamp does not continue that of the previous frame
+     * <p>A fragment leaves its encoder when the next one begins. So one that arrives late began on time, and contains the pause. Unless its
+     * timestamps locate that pause, all of it counts as part of the gap.
+     *
+     * @param tableBytes the length of the program tables at {@code offset}, which may have arrived before the frame
      */
-    public void startFrame(long offset, long bufferedMillis, boolean isTimestampJump) {
-        long arrivalMillis = findArrivalMillis(offset);
+    public void startFrame(long offset, long tableBytes, long bufferedMillis, Continuity continuity) {
+        long arrivalMillis = findArrivalMillis(offset + tableBytes);
         if (arrivalMillis <= 0) {
             return;
         }
@@ -92,19 +96,22 @@ public final class CaptureTimer {
         long startMillis = Math.max(isClockStep ? 1 : Math.max(1, frameEndMillis), arrivalMillis - bufferedMillis);
         lastArrivalMillis = isClockStep ? arrivalMillis : Math.max(lastArrivalMillis, arrivalMillis);
         frameOffset = isInterrupted && containerOffset >= boundary ? containerOffset : offset;
-        if (isInterrupted || isTimestampJump || isClockStep || startMillis - frameEndMillis > MAX_PAUSE_MILLIS) {
+        boolean isLate = startMillis - frameEndMillis > MAX_PAUSE_MILLIS;
+        boolean isBuffered = bufferedMillis > 0 || continuity == Continuity.INNER_PAUSE;
+        boolean isBreak = isInterrupted || followsPause || isClockStep || continuity == Continuity.JUMP || (isLate && !isBuffered);
+        followsPause = !isBreak && isLate;
+        if (isBreak) {
             if (!isInterrupted) {
                 addEndMark(offset);
             }
             isClockStepPending |= isClockStep;
             isKeyMarkRequired = true;
             marksByOffset.put(frameOffset, new TimeMark(frameOffset, startMillis, false, true, isClockStep, false));
-        } else if (bufferedMillis > 0) {
-            // The previous fragment left its encoder when this one began.
+        } else if (isBuffered) {
             startMillis = frameEndMillis;
         }
         frameStartMillis = startMillis;
-        frameEndMillis = Math.max(startMillis, arrivalMillis);
+        frameEndMillis = followsPause ? startMillis + (continuity == Continuity.INNER_PAUSE ? bufferedMillis : 0) : Math.max(startMillis, arrivalMillis);
         addRecent(frames, new OffsetTime(frameOffset, frameEndMillis));
         keyFragmentCount = hasKeyFrame ? keyFragmentCount : 0;
         isFragment = bufferedMillis > 0;

@@ -250,7 +250,7 @@ public record FileInode(
                 encodedCaptureRuns);
     }
 
-    List<CaptureRun> listCaptureRuns() {
+    public List<CaptureRun> listCaptureRuns() {
         return new CaptureSummary(packedCaptureRun, encodedCaptureRuns).listRuns(flushPoint);
     }
 

@@ -1,5 +1,11 @@
 package io.leasefs.verification.fuzz;
 
+import io.leasefs.media.splice.Remuxer;
+import java.io.OutputStream;
+import java.io.IOException;
+import io.leasefs.media.Containers;
+import java.io.ByteArrayInputStream;
+import io.leasefs.media.splice.Container;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
@@ -86,6 +92,24 @@ final class ContainerFuzzer {
         boolean isIntact = mutationCount == 0 && !isRestarted;
         checkBoundaries(input, bytes, isIntact);
         checkClassification(input, bytes, isIntact);
+        remuxStream(input, bytes);
+    }
+
+    /** A clip of any stored bytes may fail only with an {@link IOException}. */
+    private static void remuxStream(FuzzInput input, byte[] bytes) {
+        Container container = Containers.parseHeader(ByteBuffer.wrap(bytes));
+        if (container == null) {
+            return;
+        }
+        container.listTimestamps(ByteBuffer.wrap(bytes));
+        try {
+            Remuxer remuxer = container.createRemuxer(OutputStream.nullOutputStream());
+            for (int offset : new int[] {0, input.readIndex(bytes.length)}) {
+                remuxer.copyFrames(container, new ByteArrayInputStream(bytes, offset, bytes.length - offset), offset, input.readChance(2));
+            }
+        } catch (IOException error) {
+            assertThat(error).hasMessageMatching("(the MP4 fragment|a Matroska block) .*");
+        }
     }
 
     private void checkBoundaries(FuzzInput input, byte[] bytes, boolean isIntact) {
