@@ -26,6 +26,12 @@ import java.util.concurrent.CompletableFuture;
 
 /** The operations behind {@link io.leasefs.client.playback.Footage}, which addresses files by id. */
 public final class FootageClient {
+    /** Covers 90 days of files of one minute. */
+    private static final int MAX_FILE_COUNT = 150_000;
+
+    /** The leader examines about two million inodes in this many pages. */
+    private static final int MAX_PAGE_COUNT = 256;
+
     private final AsyncClient client;
 
     public FootageClient(LeaseFsClient client) {
@@ -61,7 +67,14 @@ public final class FootageClient {
                 .setPath(path.toString())
                 .setFromMillis(fromMillis)
                 .setToMillis(toMillis);
+        int pageCount = 0;
         do {
+            if (files.size() > MAX_FILE_COUNT || ++pageCount > MAX_PAGE_COUNT) {
+                throw LeaseFsException.create(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "%s has too many files; name one feed's directory, a subdirectory or a shorter range",
+                        path);
+            }
             FootagePage page = waitForResult(client.getMetadata()
                             .callLeader(MetadataRequest.newBuilder().setListFootage(request)))
                     .getFootagePage();

@@ -1,6 +1,5 @@
 package io.leasefs.media;
 
-import io.leasefs.media.time.Continuity;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.leasefs.media.parser.ContainerParser;
@@ -8,6 +7,7 @@ import io.leasefs.media.parser.ParserListener;
 import io.leasefs.media.scan.ContainerFormat;
 import io.leasefs.media.scan.InputFormat;
 import io.leasefs.media.time.CaptureTimer;
+import io.leasefs.media.time.Continuity;
 import java.nio.ByteBuffer;
 import java.util.regex.Pattern;
 

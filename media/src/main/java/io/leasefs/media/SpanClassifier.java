@@ -1,6 +1,5 @@
 package io.leasefs.media;
 
-import io.leasefs.media.time.Continuity;
 import io.leasefs.media.parser.KeyFrame;
 import io.leasefs.media.parser.ParserListener;
 import io.leasefs.media.scan.EntryPoint;
@@ -13,6 +12,7 @@ import io.leasefs.media.scan.ScanPosition.State;
 import io.leasefs.media.scan.Span;
 import io.leasefs.media.scan.Span.Kind;
 import io.leasefs.media.time.CaptureTimer;
+import io.leasefs.media.time.Continuity;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -52,7 +52,8 @@ class CaptureTimeTest extends SimulatedRecorder {
         long startMillis = marks.getFirst().getEpochMillis();
         assertThat(marks.stream()
                         .filter(mark -> mark.time().isKeyFrame())
-                        .map(mark -> Math.round((mark.getEpochMillis() - startMillis) / 40.0)).distinct())
+                        .map(mark -> Math.round((mark.getEpochMillis() - startMillis) / 40.0))
+                        .distinct())
                 .containsExactly(0L, 25L, 50L, 75L, 100L, 125L, 150L, 175L);
         assertThat(marks.getLast().getEpochMillis() - startMillis).isBetween(7900L, 8000L);
     }

@@ -1,21 +1,18 @@
 package io.leasefs.simulator;
 
-import java.io.IOException;
-import io.leasefs.protocol.CaptureRuns;
-import io.leasefs.protocol.wire.CaptureRun;
-import io.leasefs.protocol.CaptureMarks;
-import io.leasefs.protocol.CaptureMark;
-import java.util.ArrayList;
 import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.SealedExtents;
+import io.leasefs.protocol.CaptureMark;
+import io.leasefs.protocol.CaptureMarks;
+import io.leasefs.protocol.CaptureRuns;
 import io.leasefs.protocol.CaptureTime;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.Protocols;
-import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;
+import io.leasefs.protocol.wire.CaptureRun;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.ReadRequest;
 import io.leasefs.protocol.wire.ReadResponse;
@@ -25,7 +22,9 @@ import io.leasefs.testkit.SimulatedProcess;
 import io.leasefs.testkit.servers.SimulatedChunkServer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -115,13 +114,17 @@ public final class ReplicaInspector {
                     process.connect(Protocols.READ, server.getHost().getAddress(), process.createLoop(), this);
             while (offset < endOffset && problem == null) {
                 long requestedOffset = offset;
-                sendRequest(connection, ReadRequest.newBuilder().setOffset(offset).setLength((int) Math.min(endOffset - offset, Protocols.MAX_READ_BYTES)));
+                sendRequest(
+                        connection, ReadRequest.newBuilder().setOffset(offset).setLength((int)
+                                Math.min(endOffset - offset, Protocols.MAX_READ_BYTES)));
                 if (offset == requestedOffset && problem == null) {
                     problem = "no bytes at offset " + offset;
                 }
             }
             if (problem == null && !packetMarks.isEmpty()) {
-                sendRequest(connection, ReadRequest.newBuilder().setOffset(startOffset).setMarksEndOffset(endOffset));
+                sendRequest(
+                        connection,
+                        ReadRequest.newBuilder().setOffset(startOffset).setMarksEndOffset(endOffset));
             }
             connection.close();
             return problem == null ? findUnsummarizedMark() : problem;
@@ -143,9 +146,12 @@ public final class ReplicaInspector {
             FileInode file = cluster.getFile(chunkId.fileId());
             List<CaptureRun> runs = file.listCaptureRuns();
             return packetMarks.stream()
-                    .filter(mark -> mark.offset() < file.flushPoint() && runs.stream().noneMatch(run -> run.getStartOffset() <= mark.offset()
-                            && mark.offset() < run.getEndOffset()
-                            && CaptureRuns.overlapsRange(run, mark.getEpochMillis() - 9, mark.getEpochMillis())))
+                    .filter(mark -> mark.offset() < file.flushPoint()
+                            && runs.stream()
+                                    .noneMatch(run -> run.getStartOffset() <= mark.offset()
+                                            && mark.offset() < run.getEndOffset()
+                                            && CaptureRuns.overlapsRange(
+                                                    run, mark.getEpochMillis() - 9, mark.getEpochMillis())))
                     .findFirst()
                     .map(mark -> "no run covers " + mark)
                     .orElse(null);
@@ -157,8 +163,11 @@ public final class ReplicaInspector {
             problem = response.hasFailure() ? response.getFailure().getMessage() : null;
             try {
                 if (response.getMarksEndOffset() != 0) {
-                    List<CaptureMark> indexedMarks = CaptureMarks.decodeFrom(payload.nioBuffer()).listMarks();
-                    problem = indexedMarks.equals(packetMarks) ? null : "its index has " + indexedMarks + ", expected " + packetMarks;
+                    List<CaptureMark> indexedMarks =
+                            CaptureMarks.decodeFrom(payload.nioBuffer()).listMarks();
+                    problem = indexedMarks.equals(packetMarks)
+                            ? null
+                            : "its index has " + indexedMarks + ", expected " + packetMarks;
                     return;
                 }
                 for (int index = 0; index < payload.writerIndex() && offset < endOffset; ) {

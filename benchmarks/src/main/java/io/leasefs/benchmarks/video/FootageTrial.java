@@ -2,33 +2,35 @@ package io.leasefs.benchmarks.video;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
-import java.net.URI;
-import io.leasefs.client.playback.TimeRange;
-import java.util.function.Supplier;
+
 import com.google.common.base.Splitter;
-import io.leasefs.gateway.SignedLinks;
-import io.leasefs.benchmarks.measurement.Report;
-import io.leasefs.client.recording.RecordingWriter;
-import java.util.List;
-import io.leasefs.client.LeaseFsOutputStream;
-import io.leasefs.client.LeaseFsClient;
-import java.time.Instant;
-import java.io.InputStream;
-import java.io.IOException;
-import java.net.http.HttpResponse;
-import java.net.http.HttpRequest;
-import java.net.http.HttpClient;
-import java.time.Duration;
-import io.leasefs.client.CreateOptions;
-import io.leasefs.media.Containers;
-import java.util.stream.Collectors;
-import java.util.Collections;
-import io.leasefs.protocol.CaptureTime;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.Random;
-import io.leasefs.media.splice.Container;
 import com.google.common.math.Quantiles;
+import io.leasefs.benchmarks.measurement.Report;
+import io.leasefs.client.CreateOptions;
+import io.leasefs.client.LeaseFsClient;
+import io.leasefs.client.LeaseFsOutputStream;
+import io.leasefs.client.playback.TimeRange;
+import io.leasefs.client.recording.RecordingWriter;
+import io.leasefs.gateway.SignedLinks;
+import io.leasefs.media.Containers;
+import io.leasefs.media.splice.Container;
+import io.leasefs.protocol.CaptureTime;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
 /** Writes 90 days of hourly files and one file of 24 hours with a clock of its own, and times requests for them. */
 public final class FootageTrial {
     private static final Instant START = Instant.parse("2025-01-01T00:00:00Z");
@@ -48,7 +50,8 @@ public final class FootageTrial {
         @Override
         public String formatText() {
             return measurements.stream()
-                    .map(row -> "%-28s first %6.1f ms, then median %6.1f ms, max %6.1f ms".formatted(row.name, row.firstMillis, row.medianMillis, row.maxMillis))
+                    .map(row -> "%-28s first %6.1f ms, then median %6.1f ms, max %6.1f ms"
+                            .formatted(row.name, row.firstMillis, row.medianMillis, row.maxMillis))
                     .collect(Collectors.joining("\n"));
         }
     }
@@ -69,7 +72,8 @@ public final class FootageTrial {
             String path = "/footage/hourly/%02d/%02d.ts".formatted(hour / 24, hour % 24);
             LeaseFsOutputStream output = client.createFile(path, options);
             for (int endHour = hour; endHour <= hour + 1; endHour++) {
-                output.startPacket(new CaptureTime(START.plus(Duration.ofHours(endHour)).toEpochMilli() * 1000, endHour == hour, false));
+                output.startPacket(new CaptureTime(
+                        START.plus(Duration.ofHours(endHour)).toEpochMilli() * 1000, endHour == hour, false));
                 output.write(new byte[1024]);
             }
             if (hour % RECOVERY_INTERVAL == 0) {
@@ -80,7 +84,11 @@ public final class FootageTrial {
                 output.close();
             }
         }
-        byte[] day = new ProcessBuilder(Splitter.on(' ').splitToList(DAY_ENCODER)).redirectError(ProcessBuilder.Redirect.INHERIT).start().getInputStream().readAllBytes();
+        byte[] day = new ProcessBuilder(Splitter.on(' ').splitToList(DAY_ENCODER))
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .start()
+                .getInputStream()
+                .readAllBytes();
         var writer = new RecordingWriter(client.createFile("/footage/day/a.ts", options), _ -> {}, () -> now);
         Container container = requireNonNull(Containers.parseHeader(ByteBuffer.wrap(day, 0, 32 << 10)));
         int writtenIndex = 0;
@@ -92,41 +100,67 @@ public final class FootageTrial {
         }
         writer.write(ByteBuffer.wrap(day, writtenIndex, day.length - writtenIndex));
         writer.closeAtEnd();
-        System.err.println("The file of 24 hours has " + client.getStatus("/footage/day/a.ts").chunkCount() + " chunks");
+        System.err.println("The file of 24 hours has "
+                + client.getStatus("/footage/day/a.ts").chunkCount() + " chunks");
         return new FootageReport(List.of(), errors);
     }
 
     public Report measureRequests() throws IOException, InterruptedException {
         String url = gatewayUrl + SignedLinks.createLink(client, "/footage", Duration.ofHours(1), TimeRange.ALL);
         var random = new Random(1);
-        try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+        try (HttpClient http =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
             return new FootageReport(
                     List.of(
-                            measureRequest(http, "timeline of 90 days", url + "/hourly?timeline", () -> START, Duration.ofDays(DAY_COUNT)),
-                            measureRequest(http, "timeline of a day", url + "/hourly?timeline", () -> START.plus(Duration.ofDays(random.nextInt(DAY_COUNT))), Duration.ofDays(1)),
-                            measureRequest(http, "first byte of a clip", url + "/day?clip", () -> START.plusSeconds(random.nextInt(86_000)), Duration.ofMinutes(5))),
+                            measureRequest(
+                                    http,
+                                    "timeline of 90 days",
+                                    url + "/hourly?timeline",
+                                    () -> START,
+                                    Duration.ofDays(DAY_COUNT)),
+                            measureRequest(
+                                    http,
+                                    "timeline of a day",
+                                    url + "/hourly?timeline",
+                                    () -> START.plus(Duration.ofDays(random.nextInt(DAY_COUNT))),
+                                    Duration.ofDays(1)),
+                            measureRequest(
+                                    http,
+                                    "first byte of a clip",
+                                    url + "/day?clip",
+                                    () -> START.plusSeconds(random.nextInt(86_000)),
+                                    Duration.ofMinutes(5))),
                     errors);
         }
     }
 
-    private Measurement measureRequest(HttpClient http, String name, String url, Supplier<Instant> starts, Duration duration) throws IOException, InterruptedException {
+    private Measurement measureRequest(
+            HttpClient http, String name, String url, Supplier<Instant> starts, Duration duration)
+            throws IOException, InterruptedException {
         var millis = new ArrayList<Double>();
         for (int count = 0; count < REQUEST_COUNT; count++) {
             Instant start = starts.get();
             long startNanos = System.nanoTime();
             HttpResponse<InputStream> response = http.send(
-                    HttpRequest.newBuilder(URI.create(url + "&from=" + start + "&to=" + start.plus(duration))).build(), HttpResponse.BodyHandlers.ofInputStream());
+                    HttpRequest.newBuilder(URI.create(url + "&from=" + start + "&to=" + start.plus(duration)))
+                            .build(),
+                    HttpResponse.BodyHandlers.ofInputStream());
             try (InputStream body = response.body()) {
                 body.readNBytes(1);
                 millis.add((System.nanoTime() - startNanos) / 1e6);
                 String answer = new String(body.readAllBytes(), UTF_8);
-                String clipStart = response.headers().firstValue("LeaseFS-Clip-Start").orElse("");
-                if (!(clipStart.isEmpty() ? answer.contains("\"gaps\":[]") : Instant.parse(clipStart).equals(start))) {
-                    errors.add("%s from %s: status %d, with a gap or another start".formatted(name, start, response.statusCode()));
+                String clipStart =
+                        response.headers().firstValue("LeaseFS-Clip-Start").orElse("");
+                if (!(clipStart.isEmpty()
+                        ? answer.contains("\"gaps\":[]")
+                        : Instant.parse(clipStart).equals(start))) {
+                    errors.add("%s from %s: status %d, with a gap or another start"
+                            .formatted(name, start, response.statusCode()));
                 }
             }
         }
         List<Double> laterMillis = millis.subList(1, millis.size());
-        return new Measurement(name, millis.getFirst(), Quantiles.median().compute(laterMillis), Collections.max(laterMillis));
+        return new Measurement(
+                name, millis.getFirst(), Quantiles.median().compute(laterMillis), Collections.max(laterMillis));
     }
 }

@@ -63,9 +63,11 @@ final class PiecePlanner {
                 boolean isContinuation = selection.isContinuation
                         && !pieces.isEmpty()
                         && pieces.get(pieces.size() - 1).run().equals(selections.get(index - 1).run);
-                if (selection.isContinuation || starts.get(index).offset() == selection.run.startOffset() || !Piece.hasOnlyTables(starts.get(index), ends.get(index))) {
-pieces.add(new Piece(selection.run, starts.get(index), ends.get(index), isContinuation));
-}
+                if (selection.isContinuation
+                        || starts.get(index).offset() == selection.run.startOffset()
+                        || !Piece.hasOnlyTables(starts.get(index), ends.get(index))) {
+                    pieces.add(new Piece(selection.run, starts.get(index), ends.get(index), isContinuation));
+                }
             }
         }
         return pieces;
@@ -90,8 +92,10 @@ pieces.add(new Piece(selection.run, starts.get(index), ends.get(index), isContin
                 .toList()) {
             if (previous == null || previous.clockStepCount() != run.clockStepCount()) {
                 selections.add(new Selection(run, fromMillis, false, false));
-            } else if (run.startMillis()
-                    >= previous.endMillis() - (run.isEstimated() ? run.getJoinTolerance() : ROUNDING_MILLIS)) {
+            } else if (run.isEstimated()
+                    || previous.isEstimated()
+                    || run.startMillis() >= previous.endMillis() - ROUNDING_MILLIS) {
+                // An estimate is no evidence of an overlap.
                 boolean isContinuation = run.startMillis() >= fromMillis
                         && (run.file().equals(previous.file())
                                 ? run.startOffset() == previous.endOffset()

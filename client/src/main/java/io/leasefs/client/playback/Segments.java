@@ -1,6 +1,5 @@
 package io.leasefs.client.playback;
 
-import io.leasefs.media.time.CaptureTimer;
 import com.google.common.collect.Iterables;
 import io.leasefs.media.scan.ContainerFormat;
 import io.leasefs.media.splice.Container;
@@ -53,7 +52,10 @@ final class Segments {
         Container container = file.requireContainer();
         int headerBytes = container.getHeaderBytes();
         long startOffset = Math.max(start.offset(), headerBytes);
-        if (startOffset < end.offset() && !(container.getFormat() == ContainerFormat.MPEG_TS && start.offset() > piece.start().offset() && Piece.hasOnlyTables(start, end))) {
+        if (startOffset < end.offset()
+                && !(container.getFormat() == ContainerFormat.MPEG_TS
+                        && start.offset() > piece.start().offset()
+                        && Piece.hasOnlyTables(start, end))) {
             boolean isDiscontinuity = start.equals(piece.start())
                     && !segments.isEmpty()
                     && (!piece.isContinuation() || piece.run().isDiscontinuity());

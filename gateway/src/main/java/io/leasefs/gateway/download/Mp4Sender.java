@@ -2,6 +2,7 @@ package io.leasefs.gateway.download;
 
 import com.google.protobuf.ByteString;
 import io.leasefs.client.LeaseFsInputStream;
+import io.leasefs.client.playback.UnplayableFootageException;
 import io.leasefs.gateway.mp4.Mp4Index;
 import io.leasefs.gateway.mp4.Mp4Indexer;
 import io.leasefs.gateway.mp4.Mp4Start;
@@ -10,6 +11,7 @@ import io.leasefs.http.HttpExchange;
 import io.leasefs.http.HttpStatusException;
 import io.leasefs.http.RequestConditions;
 import io.leasefs.http.Validators;
+import io.leasefs.protocol.error.NotFoundException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -94,7 +96,7 @@ final class Mp4Sender {
     /** Sends the header, and follows the file from the last key frame at or before {@code startSeconds}. */
     void followFromTime(HttpExchange exchange, RequestedPath target, LeaseFsInputStream input, double startSeconds)
             throws IOException {
-        Mp4Index index = indexer.findIndex(getContentKey(target, input), input.resolveLength(), input::read)
+        Mp4Index index = findStartIndex(target, input, startSeconds)
                 .orElseThrow(
                         () -> new HttpStatusException(
                                 HttpStatus.BAD_REQUEST_400,
@@ -112,6 +114,20 @@ final class Mp4Sender {
             var content = new SplicedFile(input, splices, 0);
             followSender.sendLiveBytes(exchange, HttpStatus.OK_200, ContentTypes.MP4, Long.MAX_VALUE, input, content);
         }
+    }
+
+    private Optional<Mp4Index> findStartIndex(RequestedPath target, LeaseFsInputStream input, double seconds)
+            throws IOException {
+        Optional<Mp4Index> index;
+        try {
+            index = new StartSearch(indexer, target, input).findIndex(seconds);
+        } catch (UnplayableFootageException | NotFoundException _) {
+            // The open stream outlasts a rename of its file.
+            index = Optional.empty();
+        }
+        return index.isPresent()
+                ? index
+                : indexer.findIndex(getContentKey(target, input), input.resolveLength(), input::read);
     }
 
     private Optional<Mp4Index> findInsertableIndex(RequestedPath target, LeaseFsInputStream input, long length)

@@ -81,8 +81,9 @@ final class FragmentScanner {
         throw new MalformedMp4Exception("the file does not start with a complete moov box");
     }
 
-    Mp4Index extendIndex(Mp4Index index) throws IOException, MalformedMp4Exception {
-        long offset = index.getEndOffset();
+    /** Adds the fragments from {@code startOffset} on, which is the start of a box. */
+    Mp4Index extendIndex(Mp4Index index, long startOffset) throws IOException, MalformedMp4Exception {
+        long offset = startOffset;
         scanPartsInParallel(index.getMovie(), offset);
         var fragments = ImmutableList.<Fragment>builder().addAll(index.getFragments());
         while (length - offset >= Mp4Box.MAX_HEADER_BYTES) {

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 
 /** The complete fragments in a prefix of a fragmented MP4 file. */
 public final class Mp4Index {
@@ -80,6 +81,15 @@ public final class Mp4Index {
                 .filter(samples -> samples.hasKeyFrameUntil(track.convertToTrackTime(seconds)))
                 .mapToLong(Samples::fragmentOffset)
                 .reduce(headerLength, Math::max);
+    }
+
+    /** Returns the time, as a player shows it, of the first key frame in the last fragment that has one. */
+    public OptionalDouble findLastKeyFrameSeconds() {
+        Mp4Track track = movie.tracks().getFirst();
+        return listSamples(track).stream()
+                .filter(samples -> samples.firstKeyFrameTime() != NO_KEY_FRAME)
+                .mapToDouble(samples -> (double) samples.firstKeyFrameTime() / track.timescale() + track.shiftSeconds())
+                .max();
     }
 
     /**

@@ -56,6 +56,19 @@ public final class Mp4Indexer {
         }
     }
 
+    /** Returns an index of only the fragments in a range, which starts at one. It is not cached. */
+    public Optional<Mp4Index> findPartialIndex(long startOffset, long endOffset, FileReader file) throws IOException {
+        var scanner = new FragmentScanner(file, endOffset);
+        scanPermits.acquireUninterruptibly();
+        try {
+            return Optional.of(scanner.extendIndex(scanner.scanHeader(), startOffset));
+        } catch (MalformedMp4Exception _) {
+            return Optional.empty();
+        } finally {
+            scanPermits.release();
+        }
+    }
+
     private Optional<Mp4Index> scanFile(Object contentKey, long length, FileReader file) throws IOException {
         var scanner = new FragmentScanner(file, length);
         try {
@@ -64,7 +77,7 @@ public final class Mp4Indexer {
                 index = scanner.scanHeader();
             }
             if (index.getEndOffset() < length) {
-                index = scanner.extendIndex(index);
+                index = scanner.extendIndex(index, index.getEndOffset());
                 indexesByContentKey.put(contentKey, index);
             }
             return Optional.of(index.truncateTo(length));

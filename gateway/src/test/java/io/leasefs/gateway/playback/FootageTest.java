@@ -226,6 +226,21 @@ class FootageTest {
                 .hasSizeLessThan(250);
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void findsFootageOfResumedUpload(Format format) throws Exception {
+        Source source = feed.encodeSource(format, 8, "");
+        Upload upload = feed.startUpload(source);
+        upload.writeSeconds(0, 3, 0);
+        upload.writer.closeAtEnd();
+        Upload resumed = feed.new Upload(source, upload.filePath, client.appendFile(upload.filePath));
+        resumed.writeSeconds(3, 8, 3);
+        resumed.writer.closeAtEnd();
+
+        assertThat(decodeClip(1, 7)).isEqualTo(source.frames().subList(25, 175));
+        assertThat(decodeClip(5.5, 7)).isEqualTo(source.frames().subList(125, 175));
+    }
+
     @Test
     void refusesClipAcrossChangeOfCodec() throws Exception {
         feed.recordFile(feed.encodeSource(Format.MP4, 2, ""), 0);

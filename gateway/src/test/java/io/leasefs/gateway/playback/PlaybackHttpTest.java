@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -145,6 +146,24 @@ class PlaybackHttpTest extends EmbeddedGatewayTestCase {
                                 .body(),
                         UTF_8))
                 .isEqualTo(playlist);
+    }
+
+    @Test
+    void startsFollowerOfRecordingAtPresentationTime() throws Exception {
+        Source source = feed.encodeSource(Format.MP4, 45, " -s 64x48");
+        Upload upload = feed.startUpload(source);
+        upload.writeSeconds(0, 45, 0);
+        upload.writer.closeAtEnd();
+
+        for (Map.Entry<String, Integer> start :
+                Map.of("end", 44, "40.5", 40, "20.5", 20, "0", 0).entrySet()) {
+            byte[] body = sendRequest(
+                            "/files" + UrlPaths.encodePath(upload.filePath) + "?follow&start=" + start.getKey(), "")
+                    .body();
+            int skippedBytes =
+                    Clips.findFragment(source.bytes(), start.getValue()) - Clips.findFragment(source.bytes(), 0);
+            assertThat(body.length).as(start.getKey()).isEqualTo(source.bytes().length - skippedBytes);
+        }
     }
 
     private static String readText(String target) throws Exception {

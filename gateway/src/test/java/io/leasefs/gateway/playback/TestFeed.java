@@ -140,16 +140,19 @@ public final class TestFeed {
         }
 
         /** Like {@link #writeSeconds}, for a camera that then pauses until {@code resumeSeconds}. */
-        void writeBeforePause(int firstSecond, int endSecond, double startSeconds, double resumeSeconds) throws IOException {
+        void writeBeforePause(int firstSecond, int endSecond, double startSeconds, double resumeSeconds)
+                throws IOException {
             int unitCount = source.format == Format.TS ? 25 : 1;
             for (int index = firstSecond * unitCount; index < endSecond * unitCount; index++) {
                 // The encoder has held the fragment in which a pause began.
                 boolean isHeld = source.format == Format.MP4 && index == endSecond - 1 && resumeSeconds > 0;
-                nowMillis = isHeld ? getTime(resumeSeconds).toEpochMilli() : getTime(startSeconds
-                                + (double) index / unitCount
-                                - firstSecond
-                                + (source.format == Format.MP4 ? 1 : 0))
-                        .toEpochMilli();
+                nowMillis = isHeld
+                        ? getTime(resumeSeconds).toEpochMilli()
+                        : getTime(startSeconds
+                                        + (double) index / unitCount
+                                        - firstSecond
+                                        + (source.format == Format.MP4 ? 1 : 0))
+                                .toEpochMilli();
                 writer.write(ByteBuffer.wrap(source.units.get(index)));
                 if ((index + 1) % unitCount == 0) {
                     writer.startFlush();

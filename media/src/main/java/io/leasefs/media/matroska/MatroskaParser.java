@@ -1,6 +1,5 @@
 package io.leasefs.media.matroska;
 
-import io.leasefs.media.time.Continuity;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.ByteString;
@@ -14,6 +13,7 @@ import io.leasefs.media.parser.Match;
 import io.leasefs.media.parser.ParserListener;
 import io.leasefs.media.scan.ContainerFormat;
 import io.leasefs.media.scan.Replacement;
+import io.leasefs.media.time.Continuity;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -75,6 +75,7 @@ public final class MatroskaParser extends ElementParser {
     private long videoTrackNumber;
     private boolean hasTracks;
     private long clusterOffset = -1;
+    private long timedClusterOffset = -1;
 
     /** 0 if the cluster does not declare its size, or has ended. */
     private long clusterEndOffset;
@@ -307,10 +308,13 @@ public final class MatroskaParser extends ElementParser {
 
     /** A cluster that declares its size arrives at once, and counts as one frame. */
     private void reportPrimaryFrame(long blockOffset, ByteBuffer block, boolean isKeyFrame) {
-        if (videoTrackNumber != 0 && Element.readVarint(block, 0) != videoTrackNumber) {
+        // A resumed upload lacks the tracks. Muxers give the video the first one.
+        long trackNumber = hasTracks ? videoTrackNumber : 1;
+        if (trackNumber != 0 && Element.readVarint(block, 0) != trackNumber) {
             return;
         }
-        if (isFirstVideoBlockPending && listener.getBoundary() <= clusterOffset) {
+        if (timedClusterOffset != clusterOffset && listener.getBoundary() <= clusterOffset) {
+            timedClusterOffset = clusterOffset;
             listener.startPrimaryFrame(clusterOffset, 0, 0, Continuity.CONTINUOUS);
         } else if (clusterEndOffset == 0) {
             listener.startPrimaryFrame(blockOffset, 0, 0, Continuity.CONTINUOUS);

@@ -1,8 +1,7 @@
 package io.leasefs.media.mp4;
 
-import io.leasefs.media.time.Continuity;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.leasefs.media.codec.FrameHeaders;
 import io.leasefs.media.codec.KeyFrameType;
@@ -16,6 +15,7 @@ import io.leasefs.media.scan.Problem;
 import io.leasefs.media.scan.Replacement;
 import io.leasefs.media.scan.ScanPosition;
 import io.leasefs.media.time.CaptureTimer;
+import io.leasefs.media.time.Continuity;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
@@ -50,6 +50,7 @@ public final class FragmentedMp4Parser extends ElementParser {
 
     private static final int MAX_FRAGMENT_COUNT_BEFORE_VIDEO = 8;
     private static final long MAX_BUFFERED_MILLIS = 600_000;
+    private static final long ASSUMED_FRAME_MILLIS = 40;
 
     private Mp4Movie movie = Mp4Movie.UNKNOWN;
     private ByteString fileType = ByteString.EMPTY;
@@ -263,9 +264,11 @@ public final class FragmentedMp4Parser extends ElementParser {
     }
 
     private void reportPrimaryFrames(Mp4Fragment fragment) {
-        List<TrackFragment> tracks = movie.tracks().isEmpty()
-                ? List.of()
-                : fragment.findTracks(movie.tracks().get(0).id());
+        if (movie.tracks().isEmpty()) {
+            reportFramesWithoutMovie(fragment);
+            return;
+        }
+        List<TrackFragment> tracks = fragment.findTracks(movie.tracks().get(0).id());
         long timescale = tracks.isEmpty() ? 0 : tracks.get(0).getTrack().timescale();
         if (timescale == 0 || timedUnitOffset == unitOffset) {
             return;
@@ -283,11 +286,31 @@ public final class FragmentedMp4Parser extends ElementParser {
         long step = tracks.get(0).getStartTime() - primaryEndTime;
         primaryEndTime = tracks.get(tracks.size() - 1).getEndTime();
         listener.startPrimaryFrame(
-                unitOffset, 0,
+                unitOffset,
+                0,
                 (long) Math.min(MAX_BUFFERED_MILLIS, ticks * 1000 / timescale),
-                tracks.get(0).hasStartTime() && Math.abs(step) > maxTicks ? Continuity.JUMP : hasPause ? Continuity.INNER_PAUSE : Continuity.CONTINUOUS);
+                tracks.get(0).hasStartTime() && Math.abs(step) > maxTicks
+                        ? Continuity.JUMP
+                        : hasPause ? Continuity.INNER_PAUSE : Continuity.CONTINUOUS);
         if (tracks.stream().anyMatch(track -> track.findFirstKeyFrame() != null)) {
             listener.markKeyFrame();
+        }
+    }
+
+    /** A resumed upload continues a stream whose header is unknown. Muxers give the video the first track. */
+    private void reportFramesWithoutMovie(Mp4Fragment fragment) {
+        for (TrackFragment track : fragment.findTracks(1)) {
+            if (timedUnitOffset != unitOffset) {
+                timedUnitOffset = unitOffset;
+                listener.startPrimaryFrame(
+                        unitOffset,
+                        0,
+                        Math.min(MAX_BUFFERED_MILLIS, track.getSampleCount() * ASSUMED_FRAME_MILLIS),
+                        Continuity.CONTINUOUS);
+            }
+            if (track.findFirstKeyFrame() != null) {
+                listener.markKeyFrame();
+            }
         }
     }
 

@@ -64,14 +64,18 @@ final class TrackRun {
         if ((flags & DURATION_PRESENT) == 0) {
             return defaults.duration() > maxDuration ? 0 : sampleCount;
         }
-        return IntStream.range(0, (int) sampleCount).takeWhile(index -> getField(index, DURATION_PRESENT, 0) <= maxDuration).count();
+        return IntStream.range(0, (int) sampleCount)
+                .takeWhile(index -> getField(index, DURATION_PRESENT, 0) <= maxDuration)
+                .count();
     }
 
     /** Returns the duration of the first {@code count} samples. */
     double sumDurations(long count) {
         return (flags & DURATION_PRESENT) == 0
                 ? (double) count * defaults.duration()
-                : IntStream.range(0, (int) count).mapToDouble(index -> getField(index, DURATION_PRESENT, 0)).sum();
+                : IntStream.range(0, (int) count)
+                        .mapToDouble(index -> getField(index, DURATION_PRESENT, 0))
+                        .sum();
     }
 
     /** Returns whether all samples after {@code sample} have its flags. */

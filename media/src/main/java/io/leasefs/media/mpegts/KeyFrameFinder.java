@@ -1,6 +1,5 @@
 package io.leasefs.media.mpegts;
 
-import io.leasefs.media.time.Continuity;
 import com.google.protobuf.ByteString;
 import io.leasefs.media.codec.Codec;
 import io.leasefs.media.codec.FrameHeaders;
@@ -11,6 +10,7 @@ import io.leasefs.media.parser.ParserListener;
 import io.leasefs.media.scan.EntryPoint;
 import io.leasefs.media.scan.Problem;
 import io.leasefs.media.time.CaptureTimer;
+import io.leasefs.media.time.Continuity;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
@@ -238,9 +238,12 @@ final class KeyFrameFinder {
         long time = packet.getDecodingTime();
         long step = time < 0 || lastDecodingTime < 0 ? 0 : TransportPacket.subtractTimes(time, lastDecodingTime);
         lastDecodingTime = time < 0 ? lastDecodingTime : time;
-        boolean startsAtTables = stream.isRandomAccessPoint() && tablesOffset >= listener.getBoundary() && tablesOffset < stream.getUnitOffset();
+        boolean startsAtTables = stream.isRandomAccessPoint()
+                && tablesOffset >= listener.getBoundary()
+                && tablesOffset < stream.getUnitOffset();
         listener.startPrimaryFrame(
-                startsAtTables ? tablesOffset : stream.getUnitOffset(), startsAtTables ? stream.getUnitOffset() - tablesOffset : 0,
+                startsAtTables ? tablesOffset : stream.getUnitOffset(),
+                startsAtTables ? stream.getUnitOffset() - tablesOffset : 0,
                 0,
                 step < -MAX_REORDERING_TICKS || step > MAX_PAUSE_TICKS ? Continuity.JUMP : Continuity.CONTINUOUS);
         if (startsAtTables) {

@@ -1,8 +1,8 @@
 package io.leasefs.media.parser;
 
-import io.leasefs.media.time.Continuity;
 import io.leasefs.media.scan.Problem;
 import io.leasefs.media.scan.Replacement;
+import io.leasefs.media.time.Continuity;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.Set;

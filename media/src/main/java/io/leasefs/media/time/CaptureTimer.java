@@ -98,7 +98,11 @@ public final class CaptureTimer {
         frameOffset = isInterrupted && containerOffset >= boundary ? containerOffset : offset;
         boolean isLate = startMillis - frameEndMillis > MAX_PAUSE_MILLIS;
         boolean isBuffered = bufferedMillis > 0 || continuity == Continuity.INNER_PAUSE;
-        boolean isBreak = isInterrupted || followsPause || isClockStep || continuity == Continuity.JUMP || (isLate && !isBuffered);
+        boolean isBreak = isInterrupted
+                || followsPause
+                || isClockStep
+                || continuity == Continuity.JUMP
+                || (isLate && !isBuffered);
         followsPause = !isBreak && isLate;
         if (isBreak) {
             if (!isInterrupted) {
@@ -111,7 +115,9 @@ public final class CaptureTimer {
             startMillis = frameEndMillis;
         }
         frameStartMillis = startMillis;
-        frameEndMillis = followsPause ? startMillis + (continuity == Continuity.INNER_PAUSE ? bufferedMillis : 0) : Math.max(startMillis, arrivalMillis);
+        frameEndMillis = followsPause
+                ? startMillis + (continuity == Continuity.INNER_PAUSE ? bufferedMillis : 0)
+                : Math.max(startMillis, arrivalMillis);
         addRecent(frames, new OffsetTime(frameOffset, frameEndMillis));
         keyFragmentCount = hasKeyFrame ? keyFragmentCount : 0;
         isFragment = bufferedMillis > 0;

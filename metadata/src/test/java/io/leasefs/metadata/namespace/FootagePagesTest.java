@@ -1,19 +1,21 @@
 package io.leasefs.metadata.namespace;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import io.leasefs.protocol.wire.SealChunks;
-import io.leasefs.protocol.wire.MetadataResponse;
-import io.leasefs.protocol.wire.ListFootage;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.io.IOException;
-import io.leasefs.protocol.wire.FootagePage;
-import io.leasefs.protocol.wire.ErrorCode;
-import io.leasefs.protocol.wire.EditRequest;
+
 import io.leasefs.protocol.CaptureRuns;
 import io.leasefs.protocol.wire.CaptureRun;
+import io.leasefs.protocol.wire.EditRequest;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.FootagePage;
+import io.leasefs.protocol.wire.ListFootage;
+import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.SealChunks;
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
 class FootagePagesTest {
     private static final long START_MILLIS = 1_800_000_000_000L;
 
@@ -23,7 +25,9 @@ class FootagePagesTest {
 
     @Test
     void keepsUsualFileInEightBytesAndOthersWithinLimit() throws IOException {
-        List<CaptureRun> pausedRuns = IntStream.range(0, CaptureRuns.MAX_LOGGED_RUN_COUNT).mapToObj(FootagePagesTest::createRun).toList();
+        List<CaptureRun> pausedRuns = IntStream.range(0, CaptureRuns.MAX_LOGGED_RUN_COUNT)
+                .mapToObj(FootagePagesTest::createRun)
+                .toList();
         recordFile("/usual.ts", List.of(createRun(0)));
         recordFile("/paused.ts", pausedRuns);
         driver.reloadState();
@@ -31,9 +35,18 @@ class FootagePagesTest {
         assertThat(driver.getFile("/usual.ts").encodedCaptureRuns()).isEmpty();
         assertThat(driver.getFile("/usual.ts").listCaptureRuns()).containsExactly(createRun(0));
         assertThat(driver.getFile("/paused.ts").listCaptureRuns()).isEqualTo(pausedRuns);
-        assertThat(recordFile("/many.ts", IntStream.rangeClosed(0, pausedRuns.size()).mapToObj(FootagePagesTest::createRun).toList()).getFailure().getCode())
+        assertThat(recordFile(
+                                "/many.ts",
+                                IntStream.rangeClosed(0, pausedRuns.size())
+                                        .mapToObj(FootagePagesTest::createRun)
+                                        .toList())
+                        .getFailure()
+                        .getCode())
                 .isEqualTo(ErrorCode.INVALID_ARGUMENT);
-        assertThat(recordFile("/unordered.ts", List.of(createRun(1), createRun(0))).getFailure().getCode()).isEqualTo(ErrorCode.INVALID_ARGUMENT);
+        assertThat(recordFile("/unordered.ts", List.of(createRun(1), createRun(0)))
+                        .getFailure()
+                        .getCode())
+                .isEqualTo(ErrorCode.INVALID_ARGUMENT);
     }
 
     @Test
@@ -41,7 +54,9 @@ class FootagePagesTest {
         var expectedPaths = new ArrayList<String>();
         for (int index = 0; index < 20_000; index++) {
             String path = "%02d/%d/%05d.ts".formatted(index / 1000, index / 7 % 3, index);
-            recordFile("/feed/" + path, List.of(createRun(index % 3).toBuilder().setStartOffset(0).build()));
+            recordFile(
+                    "/feed/" + path,
+                    List.of(createRun(index % 3).toBuilder().setStartOffset(0).build()));
             if (index % 3 == 1) {
                 expectedPaths.add(path);
             }
@@ -49,7 +64,10 @@ class FootagePagesTest {
 
         var paths = new ArrayList<String>();
         int pageCount = 0;
-        ListFootage.Builder request = ListFootage.newBuilder().setPath("/feed").setFromMillis(START_MILLIS + 6000).setToMillis(START_MILLIS + 12_000);
+        ListFootage.Builder request = ListFootage.newBuilder()
+                .setPath("/feed")
+                .setFromMillis(START_MILLIS + 6000)
+                .setToMillis(START_MILLIS + 12_000);
         do {
             FootagePage page = FootagePages.buildPage(driver.getState(), request.build());
             page.getFilesList().forEach(file -> paths.add(file.getRelativePath()));
@@ -73,10 +91,11 @@ class FootagePagesTest {
 
     private MetadataResponse recordFile(String path, List<CaptureRun> runs) throws IOException {
         long length = runs.getLast().getEndOffset();
-        return driver.applyRequest(EditRequest.newBuilder().setClose(SealChunks.newBuilder()
-                .setLease(driver.createFile(path, 1))
-                .addSeals(StateDriver.createSeal(0, 0, length))
-                .setFlushPoint(length)
-                .addAllCaptureRuns(runs)));
+        return driver.applyRequest(EditRequest.newBuilder()
+                .setClose(SealChunks.newBuilder()
+                        .setLease(driver.createFile(path, 1))
+                        .addSeals(StateDriver.createSeal(0, 0, length))
+                        .setFlushPoint(length)
+                        .addAllCaptureRuns(runs)));
     }
 }

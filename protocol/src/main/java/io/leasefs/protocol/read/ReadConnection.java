@@ -89,7 +89,7 @@ final class ReadConnection implements ConnectionListener<ReadResponse> {
         VerifiedPackets packets;
         try {
             packets = read.request.getMarksEndOffset() != 0
-                    ? VerifiedPackets.verifyMarks(payload, response, read.request.getOffset())
+                    ? VerifiedPackets.verifyMarks(payload, response, read.request)
                     : VerifiedPackets.verifyPackets(payload, read.request.getFileId(), read.request.getOffset());
         } catch (LeaseFsException error) {
             if (response.getIsUnverified() && read.request.getAcceptsUnverified()) {

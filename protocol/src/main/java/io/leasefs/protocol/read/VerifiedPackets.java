@@ -4,6 +4,7 @@ import io.leasefs.protocol.Crc32c;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.ReadRequest;
 import io.leasefs.protocol.wire.ReadResponse;
 import io.netty.buffer.ByteBuf;
 
@@ -50,8 +51,14 @@ public record VerifiedPackets(ByteBuf buffer, long startOffset, long endOffset) 
         return new VerifiedPackets(buffer, startOffset, endOffset);
     }
 
-    /** Checks the response to a request for the capture marks from {@code offset} on. */
-    static VerifiedPackets verifyMarks(ByteBuf buffer, ReadResponse response, long offset) throws LeaseFsException {
+    /** Checks the response to a request for capture marks. */
+    static VerifiedPackets verifyMarks(ByteBuf buffer, ReadResponse response, ReadRequest request)
+            throws LeaseFsException {
+        long offset = request.getOffset();
+        if (response.getMarksEndOffset() == 0) {
+            // A server of release 0.3.0 has sent packets, and stores no marks.
+            return new VerifiedPackets(buffer.slice(0, 0), offset, request.getMarksEndOffset());
+        }
         if (response.getMarksEndOffset() <= offset
                 || response.getMarksChecksum() != Crc32c.computeChecksum(buffer.nioBuffers())) {
             throw LeaseFsException.create(

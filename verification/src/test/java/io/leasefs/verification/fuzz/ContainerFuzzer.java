@@ -1,21 +1,21 @@
 package io.leasefs.verification.fuzz;
 
-import io.leasefs.media.splice.Remuxer;
-import java.io.OutputStream;
-import java.io.IOException;
-import io.leasefs.media.Containers;
-import java.io.ByteArrayInputStream;
-import io.leasefs.media.splice.Container;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
 import io.leasefs.media.BoundaryScanner;
+import io.leasefs.media.Containers;
 import io.leasefs.media.ScannedInput;
 import io.leasefs.media.SyntheticContainers;
 import io.leasefs.media.scan.InputFormat;
 import io.leasefs.media.scan.ScanPosition;
 import io.leasefs.media.scan.Span;
+import io.leasefs.media.splice.Container;
+import io.leasefs.media.splice.Remuxer;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -105,7 +105,11 @@ final class ContainerFuzzer {
         try {
             Remuxer remuxer = container.createRemuxer(OutputStream.nullOutputStream());
             for (int offset : new int[] {0, input.readIndex(bytes.length)}) {
-                remuxer.copyFrames(container, new ByteArrayInputStream(bytes, offset, bytes.length - offset), offset, input.readChance(2));
+                remuxer.copyFrames(
+                        container,
+                        new ByteArrayInputStream(bytes, offset, bytes.length - offset),
+                        offset,
+                        input.readChance(2));
             }
         } catch (IOException error) {
             assertThat(error).hasMessageMatching("(the MP4 fragment|a Matroska block) .*");
