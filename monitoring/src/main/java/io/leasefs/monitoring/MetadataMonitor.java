@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.leasefs.http.HttpExchange;
 import io.leasefs.metadata.MetadataNode;
+import io.leasefs.metadata.alert.AlertKind;
 import io.leasefs.metadata.overview.Diagnosis;
 import io.leasefs.metadata.overview.OverviewCollector;
 import io.leasefs.protocol.credentials.NodeCredentials;
@@ -28,8 +29,11 @@ import java.util.stream.Stream;
 
 /** A metadata server's metrics, health and status page. Only a leader exports the {@code cluster_} metrics. */
 public final class MetadataMonitor implements NodeMonitor {
-    private static final Set<String> NOT_READY_ALERT_KINDS =
-            Set.of("vote_gate_closed", "vote_gate_awaits_log", "metadata_loss", "restore_waits_for_servers");
+    private static final Set<AlertKind> NOT_READY_ALERT_KINDS = Set.of(
+            AlertKind.VOTE_GATE_CLOSED,
+            AlertKind.VOTE_GATE_AWAITS_LOG,
+            AlertKind.METADATA_LOSS,
+            AlertKind.RESTORE_WAITS_FOR_SERVERS);
 
     private final OverviewCollector overviewCollector;
     private final StatusPage statusPage;
@@ -48,7 +52,7 @@ public final class MetadataMonitor implements NodeMonitor {
     public void checkReadiness() throws IOException {
         ClusterStatus status = fetchStatus();
         for (Alert alert : listAlerts(status)) {
-            if (NOT_READY_ALERT_KINDS.contains(alert.getKind())) {
+            if (NOT_READY_ALERT_KINDS.stream().anyMatch(kind -> kind.matchesAlert(alert))) {
                 throw NodeCalls.createUnavailable(alert.getCause());
             }
         }

@@ -1,5 +1,6 @@
 package io.leasefs.cli.admin;
 
+import io.leasefs.metadata.alert.AlertKind;
 import io.leasefs.protocol.FailureDomain;
 import io.leasefs.protocol.wire.ChunkServerStatus;
 import io.leasefs.protocol.wire.ClusterStatus;
@@ -125,7 +126,7 @@ final class Redundancy {
         MetadataResponse response = group.responsesByAddress().get(address);
         return response != null
                 && response.getClusterStatus().getServer().getAlertsList().stream()
-                        .anyMatch(alert -> alert.getKind().equals("metadata_disk_full"));
+                        .anyMatch(alert -> AlertKind.METADATA_DISK_FULL.matchesAlert(alert));
     }
 
     /** Returns the chunk servers that are neither live nor declared dead. */

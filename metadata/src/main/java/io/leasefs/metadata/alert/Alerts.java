@@ -10,9 +10,9 @@ public final class Alerts {
 
     private Alerts() {}
 
-    public static Alert createAlert(String kind, String cause, String remedy) {
+    public static Alert createAlert(AlertKind kind, String cause, String remedy) {
         return Alert.newBuilder()
-                .setKind(kind)
+                .setKind(kind.getName())
                 .setCause(cause)
                 .setRemedy(remedy)
                 .build();

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterables;
+import io.leasefs.metadata.alert.AlertKind;
 import io.leasefs.metadata.namespace.IngestTable;
 import io.leasefs.protocol.FeedDefinitions;
 import io.leasefs.protocol.FilePath;
@@ -116,7 +117,7 @@ public final class IngestDiagnosis {
         if (!unprotectedDirectories.isEmpty()) {
             status.addAlerts(
                     createAlert(
-                            "ingest_no_standby",
+                            AlertKind.INGEST_NO_STANDBY,
                             "These feeds lack a working second receiver in another failure domain: %s."
                                     .formatted(joinNames(unprotectedDirectories)),
                             "Run `leasefs feed show DIRECTORY`. Start an ingest server in another failure domain, or let the camera accept two connections."));
@@ -128,22 +129,22 @@ public final class IngestDiagnosis {
         return switch (state) {
             case CAMERA_UNREACHABLE, CAMERA_SILENT, PASSWORD_REFUSED, BAD_STREAM ->
                 createAlert(
-                        "ingest_camera_failed",
+                        AlertKind.INGEST_CAMERA_FAILED,
                         describeState(state, names),
                         "Run `leasefs feed show DIRECTORY` for the error. Repair the camera, or run `leasefs feed set` or `leasefs feed pause`.");
             case RECORDER_STALLED, RECORDER_FAILED, SPOOL_FULL ->
                 createAlert(
-                        "ingest_recorder_failed",
+                        AlertKind.INGEST_RECORDER_FAILED,
                         describeState(state, names),
                         "Run `leasefs feed show DIRECTORY` for the error and the server, and check that server's log and spool disk.");
             case CLUSTER_SLOW ->
                 createAlert(
-                        "ingest_cluster_slow",
+                        AlertKind.INGEST_CLUSTER_SLOW,
                         describeState(state, names),
                         "Their input waits in the spools. Check the other alerts, and the links to the chunk servers.");
             case UNASSIGNED, SERVER_SILENT ->
                 createAlert(
-                        "ingest_unassigned",
+                        AlertKind.INGEST_UNASSIGNED,
                         describeState(state, names),
                         "Start an ingest server, or raise `max.feeds`.");
             case STARTING, RECORDING, STANDBY, PAUSED, UNRECOGNIZED -> null;

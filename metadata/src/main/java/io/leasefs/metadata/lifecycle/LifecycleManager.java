@@ -1,5 +1,6 @@
 package io.leasefs.metadata.lifecycle;
 
+import io.leasefs.metadata.alert.AlertKind;
 import io.leasefs.metadata.alert.Alerts;
 import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.config.TrashSettings;
@@ -99,7 +100,7 @@ public final class LifecycleManager {
         if (delayedPath != null) {
             status.addAlerts(
                     Alerts.createAlert(
-                            "retention_delayed",
+                            AlertKind.RETENTION_DELAYED,
                             "Expired files in %s are kept, because that directory has used its share of trash.max.files."
                                     .formatted(delayedPath),
                             "Check the retention periods. Then run `leasefs trash empty`, shorten trash.period, or raise trash.max.files."));

@@ -4,6 +4,7 @@ import static io.leasefs.metadata.alert.Alerts.createAlert;
 import static io.leasefs.metadata.alert.Alerts.joinNames;
 import static java.util.Objects.requireNonNull;
 
+import io.leasefs.metadata.alert.AlertKind;
 import io.leasefs.metadata.report.AvailabilityScan;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.LocationSweeper;
@@ -113,7 +114,7 @@ public final class DomainMaintenance {
                         .setMaintenance(maintenance)
                         .setObstacle(obstacle));
         status.addAlerts(createAlert(
-                "maintenance",
+                AlertKind.MAINTENANCE,
                 "Failure domain %s is in maintenance for at most %d more seconds. %s."
                         .formatted(
                                 maintenance.getFailureDomain(),

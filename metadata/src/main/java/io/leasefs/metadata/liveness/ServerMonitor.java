@@ -3,6 +3,7 @@ package io.leasefs.metadata.liveness;
 import static io.leasefs.metadata.alert.Alerts.createAlert;
 import static io.leasefs.metadata.alert.Alerts.joinNames;
 
+import io.leasefs.metadata.alert.AlertKind;
 import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.namespace.ChunkServerTable;
 import io.leasefs.metadata.report.LeaderScope;
@@ -172,20 +173,20 @@ public final class ServerMonitor {
                 .toList();
         if (!isViewComplete && !unreportedNames.isEmpty()) {
             status.addAlerts(createAlert(
-                    "view_incomplete",
+                    AlertKind.VIEW_INCOMPLETE,
                     "Deletion and re-replication wait for the reports of " + joinNames(unreportedNames) + ".",
                     remedy));
         }
         if (scope.getNanos() < holdEndNanos && !awaitedNames.isEmpty()) {
             status.addAlerts(createAlert(
-                    "partition_suspected",
+                    AlertKind.PARTITION_SUSPECTED,
                     "Many chunk servers are absent at once, so they are declared dead only after the partition hold"
                             + " timeout: " + joinNames(awaitedNames) + ".",
                     remedy));
         }
         if (!duplicateNames.isEmpty()) {
             status.addAlerts(createAlert(
-                    "duplicate_server_name",
+                    AlertKind.DUPLICATE_SERVER_NAME,
                     "Several connected chunk servers use each of these names: " + joinNames(duplicateNames) + ".",
                     "Give each chunk server its own name. Until then only the registered one is used."));
         }

@@ -3,6 +3,7 @@ package io.leasefs.metadata.liveness;
 import static io.leasefs.metadata.alert.Alerts.createAlert;
 import static io.leasefs.metadata.alert.Alerts.joinNames;
 
+import io.leasefs.metadata.alert.AlertKind;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ReportStream;
 import io.leasefs.metadata.report.ServerState;
@@ -61,7 +62,7 @@ final class StabilityMonitor {
         if (!flappingNames.isEmpty()) {
             status.addAlerts(
                     createAlert(
-                            "chunk_server_flapping",
+                            AlertKind.CHUNK_SERVER_FLAPPING,
                             "These chunk servers keep restarting or disconnecting, and get new chunks only for lack of other servers: "
                                     + joinNames(flappingNames) + ".",
                             "Check their logs, power and network. Their replicas still count, until `leasefs admin decommission NAME` moves them."));
@@ -69,7 +70,7 @@ final class StabilityMonitor {
         List<String> slowNames = listNames(status, ChunkServerStatus::getIsPersistentlySlow);
         if (!slowNames.isEmpty()) {
             status.addAlerts(createAlert(
-                    "chunk_server_slow",
+                    AlertKind.CHUNK_SERVER_SLOW,
                     "The disks of these chunk servers are persistently slow, so they get new chunks only for lack of other servers: "
                             + joinNames(slowNames) + ".",
                     "Check their disks and their load, or run `leasefs admin decommission NAME`."));

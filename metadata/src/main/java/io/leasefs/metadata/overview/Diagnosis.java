@@ -4,6 +4,7 @@ import static io.leasefs.metadata.alert.Alerts.createAlert;
 import static io.leasefs.metadata.alert.Alerts.describeTimeUntilFull;
 import static io.leasefs.metadata.alert.Alerts.joinNames;
 
+import io.leasefs.metadata.alert.AlertKind;
 import io.leasefs.protocol.FailureDomain;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.Alert;
@@ -23,7 +24,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
@@ -40,19 +40,6 @@ public final class Diagnosis {
 
     private static final Duration CERTIFICATE_CRITICAL_PERIOD = Duration.ofDays(7);
     private static final double MIN_AVAILABLE_SHARE = 0.15;
-
-    /** The servers' own alerts that mean that data is unavailable, or that recordings are refused. */
-    private static final Set<String> CRITICAL_KINDS = Set.of(
-            "chunks_missing",
-            "cluster_full",
-            "metadata_disk_full",
-            "metadata_loss",
-            "namespace_full",
-            "recovery_data_missing",
-            "recovery_waits_for_copy",
-            "recovery_waits_for_servers",
-            "restore_waits_for_servers",
-            "tokens_suspended");
 
     private static final String FEED_REMEDY = "Check each camera and its recorder, or start a standby with"
             + " `leasefs record --take-over`. If a feed was stopped on purpose, run `leasefs admin dismiss-feeds PATH`.";
@@ -91,7 +78,7 @@ public final class Diagnosis {
                     .filter(alert -> !isLagOfSilentMember(alert))
                     .forEach(alert -> findings.add(Finding.newBuilder()
                             .setAlert(alert)
-                            .setIsCritical(CRITICAL_KINDS.contains(alert.getKind()))
+                            .setIsCritical(AlertKind.isCritical(alert))
                             .setServerAddress(member.getAddress())
                             .build()));
         }
@@ -112,7 +99,7 @@ public final class Diagnosis {
 
     /** The alert {@code metadata_server_unreachable} already names such a member. */
     private boolean isLagOfSilentMember(Alert alert) {
-        return alert.getKind().equals("metadata_server_behind")
+        return AlertKind.METADATA_SERVER_BEHIND.matchesAlert(alert)
                 && members.stream()
                         .anyMatch(member ->
                                 member.hasFailure() && alert.getCause().contains(" " + member.getAddress() + " "));
@@ -140,8 +127,7 @@ public final class Diagnosis {
             }
         } else if (answerCount < majorityCount) {
             addFinding(
-                    true,
-                    "majority_lost",
+                    AlertKind.MAJORITY_LOST,
                     ("%d of %d metadata servers answer, and a leader needs %d. No file can be opened or closed, and"
                                     + " recordings stop when their reserved chunks are full.")
                             .formatted(answerCount, groupAddresses.size(), majorityCount),
@@ -149,8 +135,7 @@ public final class Diagnosis {
                             + " Start one whose disk is destroyed with `--format`, and follow the alerts. Do not restore a backup while any server has its disk.");
         } else if (members.size() >= groupAddresses.size()) {
             addFinding(
-                    true,
-                    "no_leader",
+                    AlertKind.NO_LEADER,
                     "A majority of the metadata servers answers, and none of them leads.",
                     "An election takes about a second. If this lasts, follow the other alerts, start any stopped"
                             + " metadata server, and check the network between them.");
@@ -169,8 +154,7 @@ public final class Diagnosis {
                 : " Until then, `leasefs admin set-members %s` makes a restart safe."
                         .formatted(String.join(" ", answeringAddresses));
         addFinding(
-                false,
-                "metadata_server_unreachable",
+                AlertKind.METADATA_SERVER_UNREACHABLE,
                 "These metadata servers do not answer: %s. %d of %d do, and a leader needs %d. A restart is unsafe: if %s, there is no leader until all members are back."
                         .formatted(
                                 joinNames(silentAddresses),
@@ -188,8 +172,7 @@ public final class Diagnosis {
         if (!leader.getHasBackupDirectory()
                 && streamStatuses().anyMatch(status -> status.getServer().getHasBackupDirectory())) {
             addFinding(
-                    false,
-                    "backup_overdue",
+                    AlertKind.BACKUP_OVERDUE,
                     "No backup is written, because the leader %s has no backup.directory, unlike another member."
                             .formatted(leader.getAddress()),
                     "Set backup.directory on every metadata server.");
@@ -212,8 +195,7 @@ public final class Diagnosis {
                 .count();
         if (usableCount < Protocols.REPLICA_COUNT) {
             addFinding(
-                    true,
-                    "too_few_chunk_servers",
+                    AlertKind.TOO_FEW_CHUNK_SERVERS,
                     "%d chunk servers are in service, and a write needs %d. No flush is acknowledged."
                             .formatted(usableCount, Protocols.REPLICA_COUNT),
                     downNames.isEmpty()
@@ -221,8 +203,7 @@ public final class Diagnosis {
                             : "Start " + joinNames(downNames) + ", or add chunk servers.");
         } else if (!downNames.isEmpty()) {
             addFinding(
-                    false,
-                    "chunk_server_down",
+                    AlertKind.CHUNK_SERVER_DOWN,
                     "These chunk servers do not report: " + joinNames(downNames) + ".",
                     "Start them. Their replicas are replaced once they are declared dead, and"
                             + " `leasefs admin remove-server NAME` forgets one whose disks are destroyed.");
@@ -239,8 +220,7 @@ public final class Diagnosis {
                         .sum();
         if (availableShare < MIN_AVAILABLE_SHARE) {
             addFinding(
-                    false,
-                    "space_low",
+                    AlertKind.SPACE_LOW,
                     "%d%% of the space that replicas can use is free.%s"
                             .formatted((int) (availableShare * 100), describeTimeUntilFull(storage)),
                     "Add chunk servers, shorten retention periods, or delete files.");
@@ -257,7 +237,7 @@ public final class Diagnosis {
         if (storage.getIsViewComplete() && storage.getUnderReplicatedChunkCount() > 0) {
             addFinding(
                     storage.getSingleReplicaChunkCount() > 0,
-                    "chunks_under_replicated",
+                    AlertKind.CHUNKS_UNDER_REPLICATED,
                     "%d chunks have fewer than three replicas or only one failure domain, and %d of them have one replica."
                             .formatted(storage.getUnderReplicatedChunkCount(), storage.getSingleReplicaChunkCount()),
                     switch (storage.getRepair().getWait()) {
@@ -278,29 +258,25 @@ public final class Diagnosis {
         switch (problem.getState()) {
             case STALLED ->
                 addFinding(
-                        false,
-                        "recording_stalled",
+                        AlertKind.RECORDING_STALLED,
                         "These open files have not been flushed for 10 s: " + names,
                         "Check each source and its writer, unless another alert explains the stall.");
             case NEVER_STARTED ->
                 addFinding(
-                        false, "feed_never_started", "These recordings have received no data: " + names, FEED_REMEDY);
+                        AlertKind.FEED_NEVER_STARTED, "These recordings have received no data: " + names, FEED_REMEDY);
             case ENDED_ABNORMALLY ->
                 addFinding(
-                        false,
-                        "feed_ended_abnormally",
+                        AlertKind.FEED_ENDED_ABNORMALLY,
                         "The writer or the source of these recordings has failed, and no file follows them: " + names,
                         FEED_REMEDY);
             case NO_SUCCESSOR ->
                 addFinding(
-                        false,
-                        "feed_without_successor",
+                        AlertKind.FEED_WITHOUT_SUCCESSOR,
                         "These are the last files of feeds that roll over, and no file follows them: " + names,
                         FEED_REMEDY);
             case SOURCE_ENDED ->
                 addFinding(
-                        false,
-                        "feed_source_ended",
+                        AlertKind.FEED_SOURCE_ENDED,
                         "The live input of these recordings has ended, and no file follows them: " + names,
                         FEED_REMEDY);
             default -> {}
@@ -317,7 +293,7 @@ public final class Diagnosis {
             boolean areAllDown = downNames.size() == gateways.size();
             addFinding(
                     areAllDown,
-                    "gateway_down",
+                    AlertKind.GATEWAY_DOWN,
                     "These gateways have stopped reporting: " + joinNames(downNames) + "."
                             + (areAllDown ? " No gateway is left, so HTTP uploads and downloads fail." : ""),
                     "Start them. For one that will not return, run `leasefs admin forget-gateway NAME`.");
@@ -325,8 +301,7 @@ public final class Diagnosis {
         findLastStoppedGateway()
                 .ifPresent(
                         gateway -> addFinding(
-                                true,
-                                "no_gateway",
+                                AlertKind.NO_GATEWAY,
                                 "All gateways have stopped, the last one being %s. HTTP uploads and downloads fail."
                                         .formatted(gateway.getName()),
                                 "Start a gateway. If the cluster needs none, run `leasefs admin forget-gateway NAME` with that name."));
@@ -366,7 +341,7 @@ public final class Diagnosis {
                 .ifPresent(
                         firstExpiry -> addFinding(
                                 firstExpiry.isBefore(now.plus(CERTIFICATE_CRITICAL_PERIOD)),
-                                "certificate_expiring",
+                                AlertKind.CERTIFICATE_EXPIRING,
                                 "The certificates of %s expire within %d days, the first at %s. New connections then fail."
                                         .formatted(
                                                 joinNames(List.copyOf(expiriesByName.keySet())),
@@ -407,7 +382,11 @@ public final class Diagnosis {
                 || server.getState() == ChunkServerStatus.State.REPORTING;
     }
 
-    private void addFinding(boolean isCritical, String kind, String cause, String remedy) {
+    private void addFinding(AlertKind kind, String cause, String remedy) {
+        addFinding(kind.getSeverity() == AlertKind.Severity.CRITICAL, kind, cause, remedy);
+    }
+
+    private void addFinding(boolean isCritical, AlertKind kind, String cause, String remedy) {
         Alert alert = createAlert(kind, cause, remedy);
         findings.add(
                 Finding.newBuilder().setAlert(alert).setIsCritical(isCritical).build());

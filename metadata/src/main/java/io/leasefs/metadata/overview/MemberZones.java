@@ -4,6 +4,7 @@ import static io.leasefs.metadata.alert.Alerts.createAlert;
 
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
+import io.leasefs.metadata.alert.AlertKind;
 import io.leasefs.protocol.FailureDomain;
 import io.leasefs.protocol.wire.Alert;
 import io.leasefs.protocol.wire.ClusterStatus;
@@ -34,7 +35,7 @@ final class MemberZones {
                         && racks.stream().distinct().count() > 1)
                 .findFirst()
                 .map(zone -> createAlert(
-                        "metadata_majority_in_one_zone",
+                        AlertKind.METADATA_MAJORITY_IN_ONE_ZONE,
                         "Zone %s holds %d of the %d metadata servers, so there is no leader while it is cut off."
                                 .formatted(zone.getElement(), zone.getCount(), addresses.size()),
                         "Spread the metadata servers over three zones with `leasefs admin set-members`."));

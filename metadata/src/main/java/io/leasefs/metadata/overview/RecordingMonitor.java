@@ -13,6 +13,7 @@ import static io.leasefs.protocol.wire.RecordingStatus.State.SOURCE_ENDED;
 import static io.leasefs.protocol.wire.RecordingStatus.State.STALLED;
 
 import com.google.common.collect.Iterators;
+import io.leasefs.metadata.alert.AlertKind;
 import io.leasefs.metadata.namespace.FeedTable;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.LogFormat;
@@ -73,14 +74,14 @@ public final class RecordingMonitor {
             problems.values().forEach(status::addRecordingProblems);
             describeAlerts(FeedAlert.Kind.UNPLAYABLE)
                     .ifPresent(text -> status.addAlerts(createAlert(
-                            "feed_unplayable",
+                            AlertKind.FEED_UNPLAYABLE,
                             "These feeds store files that will not play: " + text,
                             "Change the encoder's options as the message says, and restart it.")));
             describeAlerts(FeedAlert.Kind.UNPARSED_INPUT)
                     .ifPresent(
                             text -> status.addAlerts(
                                     createAlert(
-                                            "feed_unparsed_input",
+                                            AlertKind.FEED_UNPARSED_INPUT,
                                             "These feeds have stored input that does not parse: " + text,
                                             "Check the source and the `.unparsed` files, then run `leasefs admin dismiss-feeds PATH`.")));
             summary = status.build();

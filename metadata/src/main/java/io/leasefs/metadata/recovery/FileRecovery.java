@@ -5,6 +5,7 @@ import static io.leasefs.metadata.alert.Alerts.joinNames;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
+import io.leasefs.metadata.alert.AlertKind;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.LogFormat;
 import io.leasefs.metadata.recovery.RecoveryDecision.AwaitMembers;
@@ -193,7 +194,7 @@ final class FileRecovery {
         return switch (requireNonNull(decision)) {
             case AwaitMembers(int chunkIndex) ->
                 createAlert(
-                        "recovery_waits_for_servers",
+                        AlertKind.RECOVERY_WAITS_FOR_SERVERS,
                         "The recovery of %s waits for %s, which may hold the longest replica of chunk %d."
                                 .formatted(
                                         path,
@@ -203,24 +204,24 @@ final class FileRecovery {
                                 + acceptLoss);
             case ReplicasLost(int chunkIndex) ->
                 createAlert(
-                        "recovery_data_missing",
+                        AlertKind.RECOVERY_DATA_MISSING,
                         "No pipeline member has a replica of open chunk %d of %s.".formatted(chunkIndex, path),
                         "Restore a disk that holds the chunk. Otherwise " + acceptLoss);
             case EndDamaged(int chunkIndex, long intactEndOffset) ->
                 createAlert(
-                        "recovery_data_missing",
+                        AlertKind.RECOVERY_DATA_MISSING,
                         "Every remaining replica of open chunk %d of %s is damaged, and flushed bytes may follow offset %d."
                                 .formatted(chunkIndex, path, intactEndOffset),
                         "Restore a disk that holds the chunk. Otherwise " + acceptLoss);
             case BytesMissing(long coveredLength, long flushPoint) ->
                 createAlert(
-                        "recovery_data_missing",
+                        AlertKind.RECOVERY_DATA_MISSING,
                         "The replicas of %s hold %d bytes, but %d bytes were flushed."
                                 .formatted(path, coveredLength, flushPoint),
                         "Restore a disk that holds the missing bytes. Otherwise " + acceptLoss);
             case CloseFile _ ->
                 createAlert(
-                        "recovery_waits_for_copy",
+                        AlertKind.RECOVERY_WAITS_FOR_COPY,
                         "Too few servers are known to hold the last bytes of %s. Their copy needs a complete view and another live server with free space."
                                 .formatted(path),
                         "Restore the silent chunk servers, or run `leasefs admin declare-dead`. Otherwise "

@@ -3,6 +3,7 @@ package io.leasefs.metadata.repair;
 import static io.leasefs.metadata.alert.Alerts.createAlert;
 import static java.util.Objects.requireNonNull;
 
+import io.leasefs.metadata.alert.AlertKind;
 import io.leasefs.metadata.namespace.ChunkServerTable;
 import io.leasefs.metadata.report.ChunkCursor;
 import io.leasefs.metadata.report.LeaderScope;
@@ -91,7 +92,7 @@ final class Rebalancer {
                     .mapToDouble(balance -> Math.max(0, balance.getDeficitCount()))
                     .sum();
             status.addAlerts(createAlert(
-                    "rebalancing",
+                    AlertKind.REBALANCING,
                     "Up to %d more replicas are being moved, at %s/s per chunk server."
                             .formatted(
                                     Math.max(Math.round(remainingCount), relocator.getMisplacedChunkCount()),

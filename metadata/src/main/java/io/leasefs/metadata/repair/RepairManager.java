@@ -2,6 +2,7 @@ package io.leasefs.metadata.repair;
 
 import static io.leasefs.metadata.alert.Alerts.createAlert;
 
+import io.leasefs.metadata.alert.AlertKind;
 import io.leasefs.metadata.alert.Alerts;
 import io.leasefs.metadata.namespace.Namespace;
 import io.leasefs.metadata.report.LeaderScope;
@@ -200,14 +201,14 @@ public final class RepairManager implements LocationSweeper.FindingListener {
         }
         if (repair.getControl().getIsPaused()) {
             status.addAlerts(createAlert(
-                    "repair_paused",
+                    AlertKind.REPAIR_PAUSED,
                     "An operator has paused repair. Only chunks with one replica are copied.",
                     "Run `leasefs admin repair --resume`."));
         }
         if (missingCount > 0) {
             status.addAlerts(
                     createAlert(
-                            "chunks_missing",
+                            AlertKind.CHUNKS_MISSING,
                             missingCount + " chunks have no current replica, among them chunks of "
                                     + Alerts.joinNames(sampleFilesWithMissingChunks()) + ".",
                             "Restore the dead chunk servers. `leasefs fsck` lists the affected files; `leasefs rm --permanent` or `leasefs trash empty` gives one up."));

@@ -1,5 +1,6 @@
 package io.leasefs.metadata.restore;
 
+import io.leasefs.metadata.alert.AlertKind;
 import io.leasefs.metadata.alert.Alerts;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ClusterStatus;
@@ -72,8 +73,8 @@ public final class MetadataLossGuard {
 
     public void describeLoss(ClusterStatus.Builder status) {
         if (isLossConfirmed) {
-            status.addAlerts(
-                    Alerts.createAlert("metadata_loss", "The leader does not serve, because " + cause + ".", REMEDY));
+            status.addAlerts(Alerts.createAlert(
+                    AlertKind.METADATA_LOSS, "The leader does not serve, because " + cause + ".", REMEDY));
         }
     }
 }

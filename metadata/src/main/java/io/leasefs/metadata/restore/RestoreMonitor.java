@@ -3,6 +3,7 @@ package io.leasefs.metadata.restore;
 import static io.leasefs.metadata.alert.Alerts.createAlert;
 import static io.leasefs.metadata.alert.Alerts.joinNames;
 
+import io.leasefs.metadata.alert.AlertKind;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ServerState;
 import io.leasefs.metadata.wire.ChunkServerRecord;
@@ -56,7 +57,7 @@ public final class RestoreMonitor {
     public void describeRestore(ClusterStatus.Builder status) {
         if (needsGeneration()) {
             status.addAlerts(createAlert(
-                    "restore_waits_for_servers",
+                    AlertKind.RESTORE_WAITS_FOR_SERVERS,
                     "The restored metadata is served once these chunk servers have connected: "
                             + joinNames(listAwaitedServers()) + ".",
                     "Start them. If they no longer exist, start all others and run"
@@ -66,14 +67,14 @@ public final class RestoreMonitor {
         }
         if (scope.state().getMaintenance().getIsExpirySuspended()) {
             status.addAlerts(createAlert(
-                    "expiry_suspended",
+                    AlertKind.EXPIRY_SUSPENDED,
                     "Retention and the trash delete nothing, because lost edits may have kept a file from expiring.",
                     "Legal holds, retention periods and restores from the trash that came after the restored state are lost."
                             + " Repeat them, check `leasefs hold ls`, then run `leasefs admin resume-expiry`."));
         }
         if (scope.state().getMaintenance().getAreTokensSuspended()) {
             status.addAlerts(createAlert(
-                    "tokens_suspended",
+                    AlertKind.TOKENS_SUSPENDED,
                     "Only the root token is accepted, because lost edits may have revoked any other.",
                     "Check the token list and repeat any lost revocation, then run `leasefs admin token resume`."));
         }

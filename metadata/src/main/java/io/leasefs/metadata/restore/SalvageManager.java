@@ -3,6 +3,7 @@ package io.leasefs.metadata.restore;
 import static io.leasefs.metadata.alert.Alerts.createAlert;
 import static java.util.Objects.requireNonNull;
 
+import io.leasefs.metadata.alert.AlertKind;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.Lease;
 import io.leasefs.metadata.recovery.StuckFiles;
@@ -187,7 +188,7 @@ public final class SalvageManager implements StuckFiles {
         // Each new leader examines the lost replicas again, which needs no alert if it is brief.
         if (salvage.needsSurvey() || scope.getNanos() - lastIdleNanos > 2 * SETTLING_DELAY_NANOS) {
             status.addAlerts(createAlert(
-                    "salvage_pending",
+                    AlertKind.SALVAGE_PENDING,
                     "The salvage after a loss of metadata is pending, with %d files. %s"
                             .formatted(pendingCount, wait.cause()),
                     wait.remedy()));
@@ -196,7 +197,7 @@ public final class SalvageManager implements StuckFiles {
                 .filter(file -> file.isStuck() && file.getWait().kind() == SalvageWait.Kind.DATA_MISSING)
                 .limit(MAX_ALERT_COUNT)
                 .forEach(file -> status.addAlerts(createAlert(
-                        "recovery_data_missing",
+                        AlertKind.RECOVERY_DATA_MISSING,
                         file.getWait().cause(),
                         file.getWait().remedy())));
     }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import io.leasefs.metadata.alert.AlertKind;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.repair.PendingDeletes;
 import io.leasefs.metadata.repair.SourceRetention;
@@ -56,7 +57,7 @@ public final class UnknownReplicas implements UnknownReplicaHandler {
         if (unknownCount > 0) {
             status.addAlerts(
                     createAlert(
-                            "unknown_replicas",
+                            AlertKind.UNKNOWN_REPLICAS,
                             unknownCount + " replicas belong to chunks that the metadata log never issued.",
                             "They remain from lost metadata, and are kept. After `leasefs admin salvage` has finished, and once no other backup will be restored, free their space with `leasefs admin delete-unknown-replicas`."));
         }

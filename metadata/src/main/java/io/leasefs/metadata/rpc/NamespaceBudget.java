@@ -1,6 +1,7 @@
 package io.leasefs.metadata.rpc;
 
 import com.google.protobuf.ByteString;
+import io.leasefs.metadata.alert.AlertKind;
 import io.leasefs.metadata.alert.Alerts;
 import io.leasefs.metadata.log.Responses;
 import io.leasefs.metadata.namespace.MetadataState;
@@ -103,7 +104,9 @@ final class NamespaceBudget {
     void addAlerts(ClusterStatus.Builder status) {
         if (namespace.getEstimatedHeapBytes() >= nameLimitBytes) {
             status.addAlerts(Alerts.createAlert(
-                    "namespace_full", "Tokens can create only a few more files: " + describeUsage() + ".", REMEDY));
+                    AlertKind.NAMESPACE_FULL,
+                    "Tokens can create only a few more files: " + describeUsage() + ".",
+                    REMEDY));
         }
     }
 

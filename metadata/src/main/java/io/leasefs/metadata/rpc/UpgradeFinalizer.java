@@ -5,6 +5,7 @@ import static io.leasefs.metadata.alert.Alerts.joinNames;
 import static io.leasefs.protocol.ClusterVersions.CURRENT_RELEASE;
 import static io.leasefs.protocol.ClusterVersions.CURRENT_VERSION;
 
+import io.leasefs.metadata.alert.AlertKind;
 import io.leasefs.metadata.log.EditLog;
 import io.leasefs.metadata.log.Responses;
 import io.leasefs.metadata.namespace.LogFormat;
@@ -113,7 +114,7 @@ public final class UpgradeFinalizer {
             List<String> obstacles = listObstacles();
             status.addAlerts(
                     createAlert(
-                            "upgrade_not_finalized",
+                            AlertKind.UPGRADE_NOT_FINALIZED,
                             "The upgrade to release %s is not finalized, so writers use the previous packet format. %s"
                                     .formatted(
                                             CURRENT_RELEASE,
@@ -129,7 +130,7 @@ public final class UpgradeFinalizer {
                 .toList();
         if (!names.isEmpty()) {
             status.addAlerts(createAlert(
-                    "chunk_server_outdated",
+                    AlertKind.CHUNK_SERVER_OUTDATED,
                     "These chunk servers run a release before %s, and get no new chunks: %s."
                             .formatted(CURRENT_RELEASE, joinNames(names)),
                     "Upgrade and restart them."));

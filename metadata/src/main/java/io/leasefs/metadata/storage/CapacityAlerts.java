@@ -3,6 +3,7 @@ package io.leasefs.metadata.storage;
 import static io.leasefs.metadata.alert.Alerts.createAlert;
 import static io.leasefs.metadata.alert.Alerts.joinNames;
 
+import io.leasefs.metadata.alert.AlertKind;
 import io.leasefs.metadata.report.ServerDirectory;
 import io.leasefs.metadata.report.ServerState;
 import io.leasefs.protocol.Protocols;
@@ -20,7 +21,7 @@ final class CapacityAlerts {
         List<String> failedDisks = listDisks(status, ChunkServerStatus::getFailedDisksList);
         if (!failedDisks.isEmpty()) {
             status.addAlerts(createAlert(
-                    "disk_failed",
+                    AlertKind.DISK_FAILED,
                     "These disks are out of service: " + joinNames(failedDisks) + ".",
                     "A disk that returns is taken back, and otherwise its replicas are replaced after the dead-server"
                             + " timeout or `leasefs admin declare-dead`. Mount each disk, or replace it and restart its server with"
@@ -29,7 +30,7 @@ final class CapacityAlerts {
         List<String> hungDisks = listDisks(status, ChunkServerStatus::getHungDisksList);
         if (!hungDisks.isEmpty()) {
             status.addAlerts(createAlert(
-                    "disk_hung",
+                    AlertKind.DISK_HUNG,
                     "Writes do not complete on these disks: " + joinNames(hungDisks) + ".",
                     "They get no new chunks, and are taken out of service after 60 s. Check the kernel's log."));
         }
@@ -38,7 +39,7 @@ final class CapacityAlerts {
         if (!failedJournalDisks.isEmpty()) {
             status.addAlerts(
                     createAlert(
-                            "journal_failed",
+                            AlertKind.JOURNAL_FAILED,
                             "These disks cannot use their configured journal, so their flushes are slower: "
                                     + joinNames(failedJournalDisks) + ".",
                             "Mount or replace the device of journal.directory, or free space on it. The server tries again within 5 minutes."));
@@ -47,7 +48,7 @@ final class CapacityAlerts {
                 listDisks(status, server -> server.getJournal().getFullDisksList());
         if (!fullJournalDisks.isEmpty()) {
             status.addAlerts(createAlert(
-                    "journal_full",
+                    AlertKind.JOURNAL_FULL,
                     "The journals of these disks are nearly full: " + joinNames(fullJournalDisks) + ".",
                     "Writers avoid these disks, which receive more than they can store. Check them, or add disks."));
         }
@@ -61,7 +62,7 @@ final class CapacityAlerts {
         if (!migratingServers.isEmpty()) {
             status.addAlerts(
                     createAlert(
-                            "migration_running",
+                            AlertKind.MIGRATION_RUNNING,
                             "These servers are converting the shared log of an earlier release: "
                                     + joinNames(migratingServers) + ".",
                             "None, unless a figure stops falling. Then free space on that server, or end the recoveries that wait."));
@@ -71,7 +72,7 @@ final class CapacityAlerts {
         long writableCount = usableServers.stream().filter(directory::hasSpace).count();
         if (usableServers.size() >= Protocols.REPLICA_COUNT && writableCount < Protocols.REPLICA_COUNT) {
             status.addAlerts(createAlert(
-                    "cluster_full",
+                    AlertKind.CLUSTER_FULL,
                     "%d chunk servers have space for a chunk, and a chunk needs %d."
                             .formatted(writableCount, Protocols.REPLICA_COUNT),
                     "Delete files with `leasefs rm`, or add chunk servers."));

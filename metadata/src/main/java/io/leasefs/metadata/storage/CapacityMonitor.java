@@ -3,6 +3,7 @@ package io.leasefs.metadata.storage;
 import static io.leasefs.metadata.alert.Alerts.createAlert;
 import static io.leasefs.metadata.alert.Alerts.joinNames;
 
+import io.leasefs.metadata.alert.AlertKind;
 import io.leasefs.metadata.alert.Alerts;
 import io.leasefs.metadata.repair.CopyPriority;
 import io.leasefs.metadata.repair.CopyScheduler;
@@ -98,7 +99,7 @@ final class CapacityMonitor {
         history.estimateSeconds(usableBytes + getTrashBytes()).ifPresent(storage::setSecondsUntilFull);
         if (storage.getRepair().getWait() == RepairStatus.Wait.SPACE) {
             status.addAlerts(createAlert(
-                    "repair_waits_for_space",
+                    AlertKind.REPAIR_WAITS_FOR_SPACE,
                     "Repair waits for space, because it leaves %s free for live feeds. Only a chunk with one replica may use that.%s"
                             .formatted(
                                     ByteCounts.formatRounded(storage.getRepair().getHeadroomBytes()),
@@ -109,7 +110,7 @@ final class CapacityMonitor {
         if (!shortages.isEmpty()) {
             status.addAlerts(
                     createAlert(
-                            "domain_loss_exceeds_space",
+                            AlertKind.DOMAIN_LOSS_EXCEEDS_SPACE,
                             "After the loss of one of these failure domains, the others could not take all its replicas: "
                                     + joinNames(shortages) + ".",
                             "Add chunk servers, or shorten retention periods. Otherwise such a loss leaves chunks with two replicas, while feeds go on."));

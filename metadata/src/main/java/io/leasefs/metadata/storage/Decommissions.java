@@ -3,6 +3,7 @@ package io.leasefs.metadata.storage;
 import static io.leasefs.metadata.alert.Alerts.createAlert;
 import static io.leasefs.metadata.alert.Alerts.joinNames;
 
+import io.leasefs.metadata.alert.AlertKind;
 import io.leasefs.metadata.liveness.DomainMaintenance;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ReportStream;
@@ -50,13 +51,13 @@ final class Decommissions {
             if (isDrained(record)) {
                 server.setDecommission(Decommission.DRAINED);
                 status.addAlerts(createAlert(
-                        "server_drained",
+                        AlertKind.SERVER_DRAINED,
                         "Decommissioned chunk server " + name + " holds no replica and can be removed.",
                         "Stop it, and run `leasefs admin remove-server " + name + "`."));
             } else if (server.getState() == ChunkServerStatus.State.LIVE && server.getFailedDisksCount() > 0) {
                 server.setDecommission(Decommission.DRAINING);
                 status.addAlerts(createAlert(
-                        "server_draining",
+                        AlertKind.SERVER_DRAINING,
                         "Decommissioned chunk server %s holds %d replicas, and its offline disks may hold more: %s."
                                 .formatted(name, server.getReplicaCount(), joinNames(server.getFailedDisksList())),
                         "Mount those disks. If one is destroyed, restart the server without its directory."));
@@ -64,7 +65,7 @@ final class Decommissions {
                 server.setDecommission(Decommission.DRAINING);
                 status.addAlerts(
                         createAlert(
-                                "server_draining",
+                                AlertKind.SERVER_DRAINING,
                                 server.getState() == ChunkServerStatus.State.LIVE
                                         ? "Decommissioned chunk server %s still holds %d replicas."
                                                 .formatted(name, server.getReplicaCount())

@@ -3,6 +3,7 @@ package io.leasefs.metadata.storage;
 import static io.leasefs.metadata.alert.Alerts.createAlert;
 import static io.leasefs.metadata.alert.Alerts.joinNames;
 
+import io.leasefs.metadata.alert.AlertKind;
 import io.leasefs.metadata.placement.FailedLinks;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ServerState;
@@ -64,7 +65,7 @@ final class PeerLinkMonitor {
         if (!descriptions.isEmpty()) {
             status.addAlerts(
                     createAlert(
-                            "chunk_server_cut_off",
+                            AlertKind.CHUNK_SERVER_CUT_OFF,
                             "These chunk servers run, but their connections with other chunk servers fail: "
                                     + joinNames(descriptions) + ".",
                             "They get new chunks only for lack of other servers. Check their firewall rules, routes and name service."));

@@ -1,5 +1,6 @@
 package io.leasefs.metadata.raft.backup;
 
+import io.leasefs.metadata.alert.AlertKind;
 import io.leasefs.metadata.alert.Alerts;
 import io.leasefs.metadata.config.BackupSettings;
 import io.leasefs.metadata.log.LogStateMachine.FrozenImage;
@@ -82,7 +83,7 @@ public final class BackupScheduler {
             String problem = fileError.isEmpty() ? refusal : fileError;
             status.addAlerts(
                     Alerts.createAlert(
-                            "backup_overdue",
+                            AlertKind.BACKUP_OVERDUE,
                             "%s %s, and backup.interval is %s. %s"
                                     .formatted(
                                             settings.directory(),

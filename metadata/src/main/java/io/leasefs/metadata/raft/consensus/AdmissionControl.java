@@ -2,6 +2,7 @@ package io.leasefs.metadata.raft.consensus;
 
 import static io.leasefs.metadata.alert.Alerts.createAlert;
 
+import io.leasefs.metadata.alert.AlertKind;
 import io.leasefs.metadata.raft.MemberContext;
 import io.leasefs.metadata.raft.storage.DiskReserve;
 import io.leasefs.protocol.error.LeaseFsException;
@@ -87,16 +88,16 @@ final class AdmissionControl {
         String remedy = "Check the disk of %s, and free space on it. If chunk servers share it, `leasefs rm` does."
                 .formatted(context.dataDirectory());
         if (!hasDiskSpace()) {
-            alerts.add(createAlert("metadata_disk_full", describeFullDisk(), remedy));
+            alerts.add(createAlert(AlertKind.METADATA_DISK_FULL, describeFullDisk(), remedy));
         }
         long backlogBytes = imageScheduler.getBacklogBytes();
         if (backlogBytes > imageScheduler.getLimits().throttleBytes()) {
-            alerts.add(createAlert("image_backlog", describeBacklog(backlogBytes), remedy));
+            alerts.add(createAlert(AlertKind.IMAGE_BACKLOG, describeBacklog(backlogBytes), remedy));
         }
         String failure = imageScheduler.getLastFailure();
         if (!failure.isEmpty()) {
             String cause = "metadata server %s cannot write an image: %s".formatted(context.address(), failure);
-            alerts.add(createAlert("image_failed", cause, remedy));
+            alerts.add(createAlert(AlertKind.IMAGE_FAILED, cause, remedy));
         }
         return alerts;
     }

@@ -1,5 +1,6 @@
 package io.leasefs.metadata.raft.consensus;
 
+import io.leasefs.metadata.alert.AlertKind;
 import io.leasefs.metadata.alert.Alerts;
 import io.leasefs.protocol.wire.Alert;
 import java.util.Optional;
@@ -19,7 +20,7 @@ final class LagDetector {
         } else if (++laggingCheckCount >= MAX_LAGGING_CHECK_COUNT) {
             return Optional.of(
                     Alerts.createAlert(
-                            "metadata_server_behind",
+                            AlertKind.METADATA_SERVER_BEHIND,
                             "Metadata server %s has not confirmed log index %d to the leader for over %d s, so the group tolerates one failure less."
                                     .formatted(address, awaitedIndex, MAX_LAGGING_CHECK_COUNT),
                             "Wait if it is loading a large image. Otherwise read its log and the leader's, and check that the leader reaches it at that address."));

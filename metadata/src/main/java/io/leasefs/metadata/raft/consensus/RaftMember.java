@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.leasefs.metadata.alert.AlertKind;
 import io.leasefs.metadata.alert.Alerts;
 import io.leasefs.metadata.config.MetadataNodeConfig;
 import io.leasefs.metadata.log.LogStateMachine;
@@ -303,12 +304,12 @@ final class RaftMember implements AutoCloseable {
         List<String> members = membership.getAddressesList();
         if (!members.contains(context.address())) {
             status.addAlerts(Alerts.createAlert(
-                    "not_a_member",
+                    AlertKind.NOT_A_MEMBER,
                     "Metadata server %s is not one of the members %s.".formatted(context.address(), members),
                     "Add it with `leasefs admin set-members`, or stop it."));
         } else if (!Set.copyOf(members).equals(Set.copyOf(context.memberAddresses()))) {
             status.addAlerts(Alerts.createAlert(
-                    "members_differ",
+                    AlertKind.MEMBERS_DIFFER,
                     "Metadata server %s started with the metadata.addresses %s, and the members are %s."
                             .formatted(context.address(), context.memberAddresses(), members),
                     describeMembershipRemedy(members)));

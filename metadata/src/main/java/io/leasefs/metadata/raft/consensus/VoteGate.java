@@ -1,6 +1,7 @@
 package io.leasefs.metadata.raft.consensus;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import io.leasefs.metadata.alert.AlertKind;
 import io.leasefs.metadata.alert.Alerts;
 import io.leasefs.metadata.wire.ProbeResponse;
 import io.leasefs.metadata.wire.ProbeResponse.Condition;
@@ -137,7 +138,7 @@ final class VoteGate {
         if (!isOpen && !stalePeers.isEmpty()) {
             return Optional.of(
                     Alerts.createAlert(
-                            "vote_gate_closed",
+                            AlertKind.VOTE_GATE_CLOSED,
                             "metadata server %s does not vote: it may have a newer log than %s, whose logs have lost entries"
                                     .formatted(address, String.join(", ", stalePeers)),
                             "Stop the named servers, put their newest data directories back, and start them. `leasefs admin accept-metadata-loss` would discard this server's log instead."));
@@ -147,12 +148,12 @@ final class VoteGate {
                     .filter(peer -> !isCounted(conditionsByPeer.get(peer)))
                     .map(peer -> peer + (conditionsByPeer.containsKey(peer) ? " (has no state)" : " (no response)"))
                     .collect(Collectors.joining(", "));
-            return Optional.of(
-                    createAlert("vote_gate_closed", "it waits for " + awaitedPeers, describeOpeningRisk(position)));
+            return Optional.of(createAlert(
+                    AlertKind.VOTE_GATE_CLOSED, "it waits for " + awaitedPeers, describeOpeningRisk(position)));
         }
         if (position.isBefore(logFloor)) {
             return Optional.of(createAlert(
-                    "vote_gate_awaits_log",
+                    AlertKind.VOTE_GATE_AWAITS_LOG,
                     "it waits for a member that holds log index %d of term %d, as reported by %s"
                             .formatted(logFloor.index(), logFloor.term(), logFloorSource),
                     "This server's log ends at index %d. An override can discard the entries from there to index %d, which may hold acknowledged edits."
@@ -176,7 +177,7 @@ final class VoteGate {
                 .formatted(loss);
     }
 
-    private Alert createAlert(String kind, String reason, String risk) {
+    private Alert createAlert(AlertKind kind, String reason, String risk) {
         return Alerts.createAlert(
                 kind,
                 "metadata server %s does not vote: %s".formatted(address, reason),
