@@ -16,10 +16,14 @@ import org.jspecify.annotations.Nullable;
  * delivers nothing. Confined to a loop, whose owner calls {@link #pollCamera} periodically: that collects several frames per append.
  */
 public final class CameraInput implements InputSource {
-    private static final long SILENCE_MILLIS = 5000;
+    /** With the start of a receiver on another server, the loss stays below 5 s. */
+    private static final long MIN_SILENCE_MILLIS = 3000;
 
     /** Longer than ffmpeg's own timeout, after which it still writes the frames that it holds. */
     private static final long SILENCE_TIMEOUT_MILLIS = 10_000;
+
+    /** A segment of HLS arrives all at once, so the pauses last as long as it does. */
+    private static final long HTTP_SILENCE_TIMEOUT_MILLIS = 30_000;
 
     /** Includes the analysis of the stream, and the wait for a key frame. */
     private static final long FIRST_OUTPUT_TIMEOUT_MILLIS = 30_000;
@@ -48,6 +52,7 @@ public final class CameraInput implements InputSource {
     private long lastOutputMillis;
     private long stopDeadlineMillis;
     private long retryDelayMillis;
+    private long maxPauseMillis;
 
     public CameraInput(
             EventLoop loop,
@@ -72,7 +77,7 @@ public final class CameraInput implements InputSource {
 
     /** Returns why the camera delivers nothing, or null if it does, or if the first connection is pending. */
     public @Nullable IngestState findFailure() {
-        return connection != null && hasOutput && getNowMillis() - lastOutputMillis > SILENCE_MILLIS
+        return connection != null && hasOutput && getNowMillis() - lastOutputMillis > getSilenceMillis()
                 ? IngestState.CAMERA_SILENT
                 : failure;
     }
@@ -119,9 +124,12 @@ public final class CameraInput implements InputSource {
             }
         } else if (current.hasBufferedBytes() || current.findOutcome() != null) {
             // A recorder that does not read is no silence of the camera.
-            lastOutputMillis = current.hasBufferedBytes() ? nowMillis : lastOutputMillis;
+            if (current.hasBufferedBytes()) {
+                recordOutput();
+            }
             notifyReader();
-        } else if (nowMillis - lastOutputMillis > (hasOutput ? SILENCE_TIMEOUT_MILLIS : FIRST_OUTPUT_TIMEOUT_MILLIS)) {
+        } else if (nowMillis - lastOutputMillis
+                > (hasOutput ? getSilenceTimeoutMillis() : FIRST_OUTPUT_TIMEOUT_MILLIS)) {
             hasTimedOut = true;
             current.abortConnection();
         } else if (isStopping && nowMillis > stopDeadlineMillis) {
@@ -138,9 +146,9 @@ public final class CameraInput implements InputSource {
         Outcome outcome = current.findOutcome();
         int byteCount = current.readBytes(target);
         if (byteCount > 0) {
+            recordOutput();
             hasOutput = true;
             failure = null;
-            lastOutputMillis = getNowMillis();
         }
         if (byteCount > 0 || outcome == null) {
             return byteCount;
@@ -158,11 +166,31 @@ public final class CameraInput implements InputSource {
         readableCallback = callback;
     }
 
+    /** The longest pause decays with the time, so that one outage does not delay the detection of the next. */
+    private void recordOutput() {
+        long pauseMillis = getNowMillis() - lastOutputMillis;
+        lastOutputMillis += pauseMillis;
+        if (hasOutput) {
+            maxPauseMillis =
+                    Math.max(Math.min(pauseMillis, getSilenceTimeoutMillis()), maxPauseMillis - pauseMillis / 10);
+        }
+    }
+
+    /** A camera with few frames, or with segments, is silent only after longer than its usual pause. */
+    private long getSilenceMillis() {
+        return Math.max(MIN_SILENCE_MILLIS, 3 * maxPauseMillis / 2);
+    }
+
+    private long getSilenceTimeoutMillis() {
+        return source.getScheme().startsWith("http") ? HTTP_SILENCE_TIMEOUT_MILLIS : SILENCE_TIMEOUT_MILLIS;
+    }
+
     private void connectCamera() {
         connectMillis = getNowMillis();
         lastOutputMillis = connectMillis;
         hasOutput = false;
         hasTimedOut = false;
+        maxPauseMillis = 0;
         connection = connector.connectCamera(source, options, () -> loop.execute(this::pollCamera));
     }
 
@@ -186,7 +214,7 @@ public final class CameraInput implements InputSource {
             return;
         }
         options = new RemuxOptions(container, options.usesArrivalTimes(), false);
-        if (hasTimedOut || (hasOutput && nowMillis - lastOutputMillis > SILENCE_MILLIS)) {
+        if (hasTimedOut || (hasOutput && nowMillis - lastOutputMillis > getSilenceMillis())) {
             failure = IngestState.CAMERA_SILENT;
             errorListener.accept(
                     "the camera has sent no frame for %d s".formatted((nowMillis - lastOutputMillis) / 1000));

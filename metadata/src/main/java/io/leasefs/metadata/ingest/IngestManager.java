@@ -23,12 +23,14 @@ import io.leasefs.protocol.wire.ReceiverStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,6 +71,8 @@ public final class IngestManager {
     /** A move must leave its source with this multiple of its target's load, so that changing rates move nothing back. */
     private static final double MIN_LOAD_RATIO = 1.1;
 
+    private record WakeUp(long timeNanos, String directory) {}
+
     private final EventLoop loop;
     private final LeaderContext leader;
     private final IngestTable table;
@@ -81,7 +85,9 @@ public final class IngestManager {
     /** The feeds that lack a live receiver. They are planned again while a server accepts feeds. */
     private final Set<String> waitingDirectories = new LinkedHashSet<>();
 
-    private final Set<String> handoverDirectories = new LinkedHashSet<>();
+    private final Map<String, WakeUp> wakeUpsByDirectory = new HashMap<>();
+    private final TreeSet<WakeUp> wakeUps =
+            new TreeSet<>(Comparator.comparingLong(WakeUp::timeNanos).thenComparing(WakeUp::directory));
 
     /** The feeds whose receivers share a failure domain. They are planned again after a server has joined. */
     private final Set<String> colocatedDirectories = new LinkedHashSet<>();
@@ -176,7 +182,6 @@ public final class IngestManager {
         if (nowNanos >= nextRetryNanos) {
             nextRetryNanos = nowNanos + RETRY_INTERVAL_NANOS;
             membersByName.values().removeIf(member -> isObsolete(member, nowNanos));
-            changedDirectories.addAll(handoverDirectories);
             if (hasServerJoined) {
                 hasServerJoined = false;
                 changedDirectories.addAll(colocatedDirectories);
@@ -186,6 +191,9 @@ public final class IngestManager {
                 retryWaitingFeeds();
                 rebalanceFeeds(nowNanos);
             }
+        }
+        while (!wakeUps.isEmpty() && wakeUps.first().timeNanos() <= nowNanos) {
+            changedDirectories.add(wakeUps.removeFirst().directory());
         }
         for (int count = 0; count < MAX_PLANS_PER_TICK && !changedDirectories.isEmpty(); count++) {
             planFeed(changedDirectories.removeFirst(), nowNanos);
@@ -268,7 +276,10 @@ public final class IngestManager {
 
     private void planFeed(String directory, long nowNanos) {
         waitingDirectories.remove(directory);
-        handoverDirectories.remove(directory);
+        WakeUp previousWakeUp = wakeUpsByDirectory.remove(directory);
+        if (previousWakeUp != null) {
+            wakeUps.remove(previousWakeUp);
+        }
         colocatedDirectories.remove(directory);
         IngestFeed feed = table.findFeed(directory);
         if (feed == null) {
@@ -281,8 +292,10 @@ public final class IngestManager {
         FeedAssignment assignment = planner.planAssignment(feed, nowNanos);
         if (!assignment.equals(feed.getAssignment())) {
             proposeAssignment(feed, assignment);
-        } else if (planner.isHandingOver(directory)) {
-            handoverDirectories.add(directory);
+        } else if (planner.getWakeUpNanos() != Long.MAX_VALUE) {
+            var wakeUp = new WakeUp(planner.getWakeUpNanos(), directory);
+            wakeUpsByDirectory.put(directory, wakeUp);
+            wakeUps.add(wakeUp);
         } else if (!feed.getDefinition().getIsPaused()
                 && planner.listReceivers(feed).stream()
                                 .filter(member -> member.isLive

@@ -3,6 +3,7 @@ package io.leasefs.metadata.ingest;
 import static io.leasefs.protocol.FeedDefinitions.isReceiving;
 import static java.util.Objects.requireNonNull;
 
+import io.leasefs.metadata.ingest.ReceiverTrials.Trial;
 import io.leasefs.protocol.wire.FeedAssignment;
 import io.leasefs.protocol.wire.IngestFeed;
 import io.leasefs.protocol.wire.IngestState;
@@ -11,9 +12,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,13 +27,23 @@ final class ReceiverPlanner {
     /** Exceeds the start of a receiver and two long groups of pictures. */
     private static final long HANDOVER_TIMEOUT_NANOS = Duration.ofSeconds(20).toNanos();
 
+    /** Another server may not have these failures. A refused password is left out, because more attempts can lock the account. */
+    private static final Set<IngestState> SERVER_DEPENDENT_STATES = EnumSet.of(
+            IngestState.CAMERA_UNREACHABLE,
+            IngestState.CAMERA_SILENT,
+            IngestState.RECORDER_FAILED,
+            IngestState.SPOOL_FULL);
+
     private final Map<String, IngestMember> membersByName;
+    private final ReceiverTrials trials = new ReceiverTrials();
     private final Map<String, Long> handoverDeadlinesByDirectory = new HashMap<>();
 
     /** The moves of the rebalancer: the server that each feed is to leave. */
     private final Map<String, IngestMember> sourcesByDirectory = new HashMap<>();
 
     private final Map<String, IngestMember> unmovableSourcesByDirectory = new HashMap<>();
+
+    private long wakeUpNanos;
 
     ReceiverPlanner(Map<String, IngestMember> membersByName) {
         this.membersByName = membersByName;
@@ -40,9 +53,9 @@ final class ReceiverPlanner {
         return sourcesByDirectory.size();
     }
 
-    /** Returns whether the plan of the feed depends on the time. */
-    boolean isHandingOver(String directory) {
-        return handoverDeadlinesByDirectory.containsKey(directory);
+    /** Returns the time at which the last plan changes without an event, or {@link Long#MAX_VALUE}. */
+    long getWakeUpNanos() {
+        return wakeUpNanos;
     }
 
     /** Returns false if the feed is moving, or if a move from {@code source} has failed in this term. */
@@ -57,6 +70,7 @@ final class ReceiverPlanner {
     void forgetFeed(String directory) {
         endHandover(directory);
         unmovableSourcesByDirectory.remove(directory);
+        trials.forgetFeed(directory);
     }
 
     List<IngestMember> listReceivers(IngestFeed feed) {
@@ -68,6 +82,7 @@ final class ReceiverPlanner {
     FeedAssignment planAssignment(IngestFeed feed, long nowNanos) {
         String directory = feed.getDefinition().getDirectory();
         List<IngestMember> assigned = listReceivers(feed);
+        wakeUpNanos = Long.MAX_VALUE;
         var receivers = new ArrayList<IngestMember>();
         if (feed.getDefinition().getIsPaused()) {
             forgetFeed(directory);
@@ -131,22 +146,67 @@ final class ReceiverPlanner {
             return;
         }
         endHandover(directory);
-        // A second receiver continues from its last overlap, so it also has what a failing writer has missed since.
-        if (receivers.size() > 1
-                && isFailing(getState(receivers.getFirst(), directory))
-                && getState(receivers.get(1), directory) == IngestState.STANDBY) {
-            Collections.swap(receivers, 0, 1);
-        }
+        replaceFailingReceivers(directory, receiverCount, receivers);
+        int maxCount = receivers.size() < receiverCount
+                ? receiverCount
+                : planTrial(directory, receiverCount, receivers, nowNanos);
         receivers
-                .subList(Math.min(receiverCount, receivers.size()), receivers.size())
+                .subList(Math.min(maxCount, receivers.size()), receivers.size())
                 .clear();
+    }
+
+    /** A second receiver continues from its last overlap, so it also has what a failing writer has missed since. */
+    private static void replaceFailingReceivers(String directory, int receiverCount, List<IngestMember> receivers) {
+        for (int index = 0; index < Math.min(receiverCount, receivers.size()); index++) {
+            for (int otherIndex = index + 1; otherIndex < receivers.size(); otherIndex++) {
+                if (isFailing(getState(receivers.get(index), directory))
+                        && getState(receivers.get(otherIndex), directory) == IngestState.STANDBY) {
+                    Collections.swap(receivers, index, otherIndex);
+                }
+            }
+        }
+    }
+
+    /** Adds a receiver if a trial is due, and returns how many receivers the feed keeps. */
+    private int planTrial(String directory, int receiverCount, List<IngestMember> receivers, long nowNanos) {
+        if (receivers.stream()
+                .limit(receiverCount)
+                .noneMatch(member -> SERVER_DEPENDENT_STATES.contains(getState(member, directory)))) {
+            if (getState(receivers.getFirst(), directory) == IngestState.RECORDING
+                    && receivers.stream().allMatch(member -> isReceiving(getState(member, directory)))) {
+                trials.forgetFeed(directory);
+            }
+            return receiverCount;
+        }
+        Trial trial = trials.findLastTrial(directory);
+        if (receivers.size() > receiverCount) {
+            boolean isPending = trial != null
+                    && nowNanos < trial.getDeadlineNanos()
+                    && getState(receivers.get(receiverCount), directory) == IngestState.STARTING;
+            wakeUpNanos = trial == null ? Long.MAX_VALUE : trial.getDeadlineNanos();
+            return isPending ? receiverCount + 1 : receiverCount;
+        }
+        if (trial == null || nowNanos >= trial.getNextStartNanos()) {
+            var excludedServers = new ArrayList<>(receivers);
+            if (trial != null && trial.server() != null) {
+                excludedServers.add(trial.server());
+            }
+            IngestMember otherServer = selectServer(excludedServers, receivers);
+            IngestMember server = otherServer != null ? otherServer : selectServer(receivers, receivers);
+            trials.recordTrial(directory, server, nowNanos);
+            if (server != null) {
+                receivers.add(server);
+            }
+        }
+        wakeUpNanos = requireNonNull(trials.findLastTrial(directory)).getNextStartNanos();
+        return receiverCount + 1;
     }
 
     private void planHandover(
             String directory, List<IngestMember> receivers, List<IngestMember> staying, long nowNanos) {
         IngestMember writer = receivers.getFirst();
-        boolean isLate = nowNanos
-                >= handoverDeadlinesByDirectory.computeIfAbsent(directory, _ -> nowNanos + HANDOVER_TIMEOUT_NANOS);
+        wakeUpNanos = handoverDeadlinesByDirectory.computeIfAbsent(directory, _ -> nowNanos + HANDOVER_TIMEOUT_NANOS);
+        boolean isLate = nowNanos >= wakeUpNanos;
         boolean isReady = !staying.isEmpty()
                 && staying.stream()
                         .allMatch(member -> member.equals(writer)
@@ -162,7 +222,9 @@ final class ReceiverPlanner {
             // The order is kept within each group, so a writer that stays keeps its role.
             receivers.sort(Comparator.comparing(member -> !isReceiving(getState(member, directory))));
             endHandover(directory);
+            wakeUpNanos = Long.MAX_VALUE;
         } else if (hasFailed) {
+            wakeUpNanos = nowNanos;
             // The camera may accept only one connection. The next plan removes the added receiver.
             unmovableSourcesByDirectory.put(directory, sourcesByDirectory.remove(directory));
         }

@@ -46,6 +46,7 @@ public final class IngestRun {
         ISOLATE_SERVER,
         /** A server is destroyed, and the first successor is cut off before it can claim the feed. */
         ISOLATE_SUCCESSOR,
+        CUT_OFF_CAMERAS,
         STOP_SERVER,
         BREAK_CAMERA_CONNECTION,
         CHANGE_SEGMENT_TIME,
@@ -160,6 +161,12 @@ public final class IngestRun {
                 cluster.isolateNode(server.node);
                 cluster.runFor(duration);
                 cluster.removePartitions();
+            }
+            case CUT_OFF_CAMERAS -> {
+                permitLosses(List.of(server), 1);
+                server.setCutOffFromCameras(true);
+                cluster.runFor(duration);
+                server.setCutOffFromCameras(false);
             }
             case STOP_SERVER -> {
                 if (!server.stopProcess()) {

@@ -56,6 +56,7 @@ final class SimulatedCamera {
         private final int firstFrameNumber;
         private final int[] counters = new int[PROGRAM_MAP_PID + 1];
         private int nextFrameNumber;
+        private int silentFrameNumber = Integer.MAX_VALUE;
         private int endFrameNumber = Integer.MAX_VALUE;
 
         Connection() {
@@ -64,6 +65,11 @@ final class SimulatedCamera {
             firstFrameNumber =
                     (getFrameNumber(scheduler.getNanoTime() + setupNanos) / groupFrameCount + 1) * groupFrameCount;
             nextFrameNumber = firstFrameNumber;
+        }
+
+        /** The connection stays open, and delivers no later frame. */
+        void silenceConnection() {
+            silentFrameNumber = Math.min(silentFrameNumber, getFrameNumber(scheduler.getNanoTime()));
         }
 
         @Override
@@ -82,7 +88,7 @@ final class SimulatedCamera {
 
         @Override
         public boolean hasBufferedBytes() {
-            return nextFrameNumber < endFrameNumber
+            return nextFrameNumber < Math.min(endFrameNumber, silentFrameNumber)
                     && (endFrameNumber != Integer.MAX_VALUE
                             || nextFrameNumber <= getFrameNumber(scheduler.getNanoTime() - delayNanos));
         }

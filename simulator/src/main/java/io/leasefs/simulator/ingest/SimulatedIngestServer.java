@@ -33,10 +33,12 @@ final class SimulatedIngestServer implements IngestHost {
     private final String failureDomain;
     private final Map<String, SimulatedCamera> camerasByUrl;
     private final Map<String, CameraConnection> connectionsByUrl = new HashMap<>();
+    private final List<SimulatedCamera.Connection> connections = new ArrayList<>();
     private final Map<String, MemoryStorage> spoolsByName = new TreeMap<>();
     private final List<HangingLoop> loops = new ArrayList<>();
     private long storageId;
     private IngestServer server;
+    private boolean isCutOffFromCameras;
 
     SimulatedIngestServer(
             SimulatedCluster cluster, String name, String failureDomain, Map<String, SimulatedCamera> camerasByUrl) {
@@ -80,14 +82,26 @@ final class SimulatedIngestServer implements IngestHost {
         loops.getFirst().hangLoop();
     }
 
+    void setCutOffFromCameras(boolean isCutOff) {
+        isCutOffFromCameras = isCutOff;
+        if (isCutOff) {
+            connections.forEach(SimulatedCamera.Connection::silenceConnection);
+        }
+    }
+
     void breakConnection(String url) {
         requireNonNull(connectionsByUrl.get(url)).abortConnection();
     }
 
     @Override
     public CameraConnection connectCamera(FeedSource source, RemuxOptions options, Runnable wakeUp) {
-        CameraConnection connection = requireNonNull(camerasByUrl.get(source.revealUrl())).new Connection();
+        SimulatedCamera.Connection connection = requireNonNull(camerasByUrl.get(source.revealUrl())).new Connection();
         connectionsByUrl.put(source.revealUrl(), connection);
+        connections.add(connection);
+        if (isCutOffFromCameras) {
+            connection.silenceConnection();
+            connection.requestStop();
+        }
         return connection;
     }
 

@@ -126,6 +126,29 @@ class IngestScenarioTest {
     }
 
     @Test
+    void triesDeadCameraOnOtherServersAtGrowingIntervals() throws Exception {
+        List<SimulatedIngestServer> servers = List.of(
+                startServer("first", "rack-1"), startServer("second", "rack-2"), startServer("third", "rack-3"));
+        addFeeds(1, "/a");
+        var assignments = new ArrayList<List<String>>();
+        cluster.observeEdits((edit, _) -> {
+            if (edit.hasAssignFeed()) {
+                assignments.add(edit.getAssignFeed().getAssignment().getReceiversList());
+            }
+        });
+
+        servers.forEach(server -> server.setCutOffFromCameras(true));
+        cluster.runFor(Duration.ofMinutes(10));
+
+        assertThat(assignments)
+                .hasSizeBetween(6, 14)
+                .extracting(List::getFirst)
+                .containsOnly(listServerNames(listFeeds().getFirst()).getFirst());
+        assertThat(assignments.stream().flatMap(List::stream)).contains("first", "second", "third");
+        assertThat(listFeeds().getFirst().getState()).isEqualTo(IngestState.CAMERA_UNREACHABLE);
+    }
+
+    @Test
     void refusesSecondServerOfTheSameName() throws Exception {
         startServer("first", "rack-1");
         addFeeds(1, "/a");
