@@ -47,6 +47,7 @@ describes the code of its time, and some of the commits that it names are not in
 - [dense-servers](dense-servers.md): the event loop of a server with twelve disks
 - [replica-store](replica-store.md): the store with a file per replica
 - [chunk-stores](chunk-stores.md): a file per replica against one shared log per disk
+- [disk-selection](disk-selection.md): which of a server's disks takes a replica, and replacing one without a restart
 - [log-migration](log-migration.md): converting the shared log to replica files, without its writer
 - [defragmentation](defragmentation.md): rewriting small flushes contiguously
 - [full-disks](full-disks.md): the layout of a nearly full disk, checkpoints, start-up and heap

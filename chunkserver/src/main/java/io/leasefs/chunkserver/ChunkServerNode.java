@@ -1,5 +1,7 @@
 package io.leasefs.chunkserver;
 
+import io.leasefs.chunkserver.volume.StorageFormatter;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
@@ -87,6 +89,42 @@ public final class ChunkServerNode implements AutoCloseable {
         }
         try (Closer locks = Closer.create()) {
             ChunkServer.formatStorage(config.clusterId(), lockDisks(config, locks), new SecureRandom());
+        }
+    }
+
+    /**
+     * Formats the one data directory whose disk was replaced. A running server takes it into service by itself. The directory must exist,
+     * so that a missing mount is noticed.
+     */
+    public static void formatReplacementDisk(ChunkServerConfig config, Path directory) throws IOException {
+        Path target = directory.toAbsolutePath().normalize();
+        List<Path> directories = config.dataDirectories().stream()
+                .map(path -> path.toAbsolutePath().normalize())
+                .toList();
+        if (!directories.contains(target)) {
+            throw new IOException("%s is not in data.directories: %s".formatted(target, directories));
+        }
+        DirectoryProbe.checkDirectories(List.of(target));
+        if (!Files.isDirectory(target)) {
+            throw new IOException("data directory " + target + " does not exist. Mount the disk, and create the directory");
+        }
+        List<Disk> otherDisks = new ArrayList<>();
+        for (Path otherDirectory : directories) {
+            try {
+                if (!otherDirectory.equals(target)) {
+                    DirectoryProbe.checkDirectories(List.of(otherDirectory));
+                    otherDisks.add(new LocalDisk(otherDirectory));
+                }
+            } catch (DirectoryProbe.SilentDirectoryException e) {
+                LOG.warn("Skipping a disk: {}", e.getMessage());
+            }
+        }
+        var disk = new LocalDisk(target);
+        disk.lockDirectory();
+        try {
+            StorageFormatter.formatReplacement(config.clusterId(), disk, otherDisks);
+        } finally {
+            disk.unlockDirectory();
         }
     }
 

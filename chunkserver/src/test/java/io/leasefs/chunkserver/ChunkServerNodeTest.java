@@ -1,5 +1,7 @@
 package io.leasefs.chunkserver;
 
+import java.util.Map;
+
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -35,6 +37,37 @@ final class ChunkServerNodeTest {
         Files.move(rootDirectory.resolve("nested"), rootDirectory.resolve("unmounted"));
 
         assertThat(readStorageId(config)).isNotZero().isEqualTo(storageId);
+    }
+
+    @Test
+    @Timeout(120)
+    void formatsOnlyTheReplacedDirectoryOfRunningServer() throws Exception {
+        ChunkServerConfig config = createConfig("cluster", "first", "second", "third");
+        ChunkServerNode.formatStorage(config);
+        Path directory = rootDirectory.resolve("first");
+        Path unmountedDirectory = rootDirectory.resolve("second");
+
+        try (var node = startNode(config)) {
+            Files.move(directory, rootDirectory.resolve("removed"));
+            Files.move(unmountedDirectory, rootDirectory.resolve("unmounted"));
+            Files.createDirectory(unmountedDirectory);
+            waitForFailedDiskCount(node, 2);
+            Map.of("first", "does not exist", "third", "is in use", "removed", "is not in data.directories")
+                    .forEach((name, message) -> assertThatIOException()
+                            .isThrownBy(() -> ChunkServerNode.formatReplacementDisk(config, rootDirectory.resolve(name)))
+                            .withMessageContaining(message));
+
+            ChunkServerNode.formatReplacementDisk(config, Files.createDirectory(directory));
+
+            waitForFailedDiskCount(node, 1);
+            assertThat(unmountedDirectory).isEmptyDirectory();
+        }
+        assertThatIOException()
+                .isThrownBy(() -> ChunkServerNode.formatReplacementDisk(config, directory))
+                .withMessageContaining("is already formatted");
+        assertThatIOException()
+                .isThrownBy(() -> ChunkServerNode.formatReplacementDisk(createConfig("cluster", "second"), unmountedDirectory))
+                .withMessageContaining("no other data directory");
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.leasefs.chunkserver;
 
+import io.leasefs.chunkserver.volume.StorageFormatter;
+
 import static io.leasefs.chunkserver.ChunkServerFixture.PIPELINE_ID;
 import static io.leasefs.chunkserver.ChunkServerFixture.TERM;
 import static io.leasefs.chunkserver.ChunkServerFixture.VERSION;
@@ -66,6 +68,43 @@ final class DiskManagementTest {
         assertThat(server.getReports().usage.getFailedDisksList()).isEmpty();
         server.getReports().sendCommand(4, ReportCommand.newBuilder());
         fixture.waitUntil(() -> server.getReports().rejectingTerm == 5);
+    }
+
+    @Test
+    void usesReplacementDiskWithoutRestart() throws IOException {
+        long bootId = server.getEndpoint().getBootId();
+        List<Writer> writers = List.of(fixture.writeChunk(0, 100), fixture.writeChunk(1, 100));
+        SimulatedDisk disk = server.disks.getFirst();
+        disk.setFailed(true);
+        fixture.waitUntil(() -> server.getReports().usage.getFailedDisksCount() == 1);
+        disk.wipeDisk();
+        fixture.scheduler.runFor(Duration.ofSeconds(10));
+        assertThat(server.getReports().usage.getFailedDisksList()).as("a blank disk may be an unmounted one").hasSize(1);
+
+        StorageFormatter.formatReplacement("cluster", disk.mountDisk(), List.of(server.disks.getLast().mountDisk()));
+
+        fixture.waitUntil(() -> server.getReports().usage.getFailedDisksCount() == 0);
+        assertThat(server.getEndpoint().getBootId()).isEqualTo(bootId);
+        assertThat(writers).filteredOn(writer -> writer.failure == null).hasSize(1);
+        assertThat(server.getReports().replicas).hasSize(1);
+        fixture.writeSealedChunk(2, 100);
+        fixture.writeSealedChunk(3, 100);
+        assertThat(server.listReplicaPaths(disk)).hasSize(1);
+    }
+
+    /** However empty one disk is, it takes five replicas while the other takes four. */
+    @Test
+    void prefersEmptierDiskWithinBound() {
+        server.disks.getFirst().setCapacityBytes(200_000_000);
+        server.restartServer();
+        fixture.scheduler.runFor(Duration.ofSeconds(1));
+
+        for (int chunkIndex = 0; chunkIndex < 36; chunkIndex++) {
+            fixture.writeSealedChunk(chunkIndex, 100);
+        }
+
+        assertThat(server.listReplicaPaths(server.disks.getFirst())).hasSize(16);
+        assertThat(server.listReplicaPaths(server.disks.getLast())).hasSize(20);
     }
 
     @Test

@@ -43,6 +43,10 @@ final class StateFile {
         disk.syncDirectory("");
     }
 
+    static boolean exists(Disk disk) throws IOException {
+        return disk.listDirectory("").contains(PATH);
+    }
+
     /** @throws NoSuchFileException if the disk is not formatted */
     static ServerState readState(Disk disk) throws IOException {
         try (DiskFile file = disk.openFile(PATH)) {

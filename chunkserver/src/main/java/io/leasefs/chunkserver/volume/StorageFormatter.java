@@ -58,6 +58,29 @@ public final class StorageFormatter {
         }
     }
 
+    /** Formats one blank disk of a server that may be running, with the identity that {@code otherDisks} have. Blocks. */
+    public static void formatReplacement(String clusterId, Disk disk, List<Disk> otherDisks) throws IOException {
+        if (StateFile.exists(disk)) {
+            throw new IOException("data directory " + disk.getName() + " is already formatted");
+        }
+        ServerState state = null;
+        for (Disk otherDisk : otherDisks) {
+            ServerState diskState;
+            try {
+                diskState = StateFile.readState(otherDisk);
+            } catch (IOException e) {
+                LOG.warn("Cannot read the state of disk {}: {}", otherDisk.getName(), e.toString());
+                continue;
+            }
+            state = mergeStates(clusterId, state, otherDisk, diskState);
+        }
+        if (state == null) {
+            throw new IOException("no other data directory has the server's identity. If all disks are new, restart the server with --format");
+        }
+        ReplicaStores.formatStore(disk);
+        StateFile.createFile(disk, state);
+    }
+
     /** Combines the state of {@code disk} with that of the other disks, and refuses a disk of another server. */
     static ServerState mergeStates(String clusterId, @Nullable ServerState state, Disk disk, ServerState diskState)
             throws IOException {

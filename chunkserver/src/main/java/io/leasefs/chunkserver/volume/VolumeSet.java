@@ -1,5 +1,7 @@
 package io.leasefs.chunkserver.volume;
 
+import java.util.function.Predicate;
+
 import io.leasefs.chunkserver.disk.DirectoryLock;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.disk.WriteMonitor;
@@ -54,6 +56,7 @@ public final class VolumeSet {
 
     private final EventLoop loop;
     private final ReplicaStores stores;
+    private final DiskRotation rotation;
 
     /** One per disk, as are the restorers. */
     private final List<Volume> volumes = new CopyOnWriteArrayList<>();
@@ -75,13 +78,13 @@ public final class VolumeSet {
     private boolean isStarted;
     private long startNanos;
     private long checkCount;
-    private int lastVolumeIndex;
 
     /** The disks that are in service again, and whose replicas are not all in the table yet. */
     private final List<Volume> returningVolumes = new ArrayList<>();
 
     public VolumeSet(EventLoop loop, List<AttachedDisk> disks, ReplicaStores stores) {
         this.stores = stores;
+        this.rotation = new DiskRotation(disks.size());
         this.loop = loop;
         for (AttachedDisk disk : disks) {
             volumes.add(createVolume(disk));
@@ -213,7 +216,7 @@ public final class VolumeSet {
     }
 
     /**
-     * Picks, in rotation, a healthy volume that has {@code requiredBytes} available. It takes a slow one only if there is
+     * Picks a healthy volume that has {@code requiredBytes} available. It takes a slow one only if there is
      * no other, and never a hung one. It charges nothing.
      */
     public Volume selectVolume(long requiredBytes) throws LeaseFsException {
@@ -223,19 +226,11 @@ public final class VolumeSet {
                     "the server has reached the %d replicas that its heap size allows",
                     maxReplicaCount);
         }
-        Volume slowVolume = null;
-        for (int attempt = 0; attempt < volumes.size(); attempt++) {
-            lastVolumeIndex = (lastVolumeIndex + 1) % volumes.size();
-            Volume volume = volumes.get(lastVolumeIndex);
-            if (acceptsReplicas(volume) && volume.getAvailableBytes() >= Math.max(requiredBytes, 1)) {
-                if (!volume.getMonitor().isSlow()) {
-                    return volume;
-                }
-                slowVolume = volume;
-            }
-        }
-        if (slowVolume != null) {
-            return slowVolume;
+        Predicate<Volume> hasSpace = volume -> acceptsReplicas(volume) && volume.getAvailableBytes() >= Math.max(requiredBytes, 1);
+        Volume selected = rotation.selectVolume(volumes, hasSpace.and(volume -> !volume.getMonitor().isSlow()));
+        selected = selected != null ? selected : rotation.selectVolume(volumes, hasSpace);
+        if (selected != null) {
+            return selected;
         }
         throw volumes.stream().anyMatch(VolumeSet::acceptsReplicas)
                 ? LeaseFsException.create(ErrorCode.NO_SPACE, "no disk has %d bytes available", requiredBytes)
@@ -332,7 +327,10 @@ public final class VolumeSet {
         volumes.set(volumes.indexOf(failedVolume), volume);
         volume.storeState(getState());
         returningVolumes.add(volume);
-        DiskTasks.handleCompletion(loop, returnListener.addReplicas(replicas), () -> returningVolumes.remove(volume));
+        DiskTasks.handleCompletion(loop, returnListener.addReplicas(replicas), () -> {
+returningVolumes.remove(volume);
+stores.journalDirectory().deleteUnusedJournals(loop, this);
+});
     }
 
     /** Returns whether the limit is reached, and logs the first time. */

@@ -1,5 +1,7 @@
 package io.leasefs.cli.node;
 
+import picocli.CommandLine.Option;
+
 import io.leasefs.chunkserver.ChunkServerConfig;
 import io.leasefs.chunkserver.ChunkServerNode;
 import io.leasefs.chunkserver.ChunkServerSettings;
@@ -16,6 +18,23 @@ import picocli.CommandLine.Command;
 
 @Command(name = "chunk-server", description = "Run the chunk server that --config describes, in the foreground.")
 public final class ChunkServerCommand extends StorageNodeCommand {
+    @Option(
+            names = "--format-disk",
+            paramLabel = "DIRECTORY",
+            description = "Format this one data directory after its disk was replaced, and exit. The running server then uses it.")
+    Optional<Path> replacedDirectory = Optional.empty();
+
+    @Override
+    protected void runCommand() throws IOException, InterruptedException {
+        if (replacedDirectory.isEmpty()) {
+            super.runCommand();
+        } else if (shouldFormat || shouldOnlyFormat) {
+            throw new IOException("--format-disk excludes --format and --format-only");
+        } else {
+            ChunkServerNode.formatReplacementDisk(NodeConfigFiles.readChunkServerConfig(loadProperties(getConfigFile())), replacedDirectory.get());
+        }
+    }
+
     @Override
     void formatStorage(Path configFile) throws IOException {
         ChunkServerNode.formatStorage(NodeConfigFiles.readChunkServerConfig(loadProperties(configFile)));

@@ -17,7 +17,7 @@ abstract class StorageNodeCommand extends NodeCommand {
     abstract void formatStorage(Path configFile) throws IOException;
 
     @Override
-    protected final void runCommand() throws IOException, InterruptedException {
+    protected void runCommand() throws IOException, InterruptedException {
         if (shouldOnlyFormat) {
             formatStorage(getConfigFile());
         } else {

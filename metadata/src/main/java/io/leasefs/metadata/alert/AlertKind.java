@@ -149,7 +149,7 @@ public enum AlertKind {
     RECOVERY_WAITS_FOR_SERVERS(
             CRITICAL,
             "the named servers may hold the longest replica of a file in recovery",
-            "start them, and bring their offline disks back. If a server is destroyed, **`admin remove-server NAME`**. If one disk is, restart its server with a new disk and `--format`, or without that directory"),
+            "start them, and bring their offline disks back. If a server is destroyed, **`admin remove-server NAME`**. If one disk is, [replace it](../guides/operations.md#replace-a-disk), or restart its server without that directory"),
     RECOVERY_WAITS_FOR_COPY(
             CRITICAL,
             "too few servers are known to hold the file's last bytes, and their copy needs a complete view and a server with space",
@@ -173,7 +173,7 @@ public enum AlertKind {
     DISK_FAILED(
             WARNING,
             "a chunk server's disk is out of service",
-            "mount it, or replace it and restart the server with `--format`. `admin declare-dead` has its replicas copied now"),
+            "mount it, or [replace it](../guides/operations.md#replace-a-disk). `admin declare-dead` has its replicas copied now"),
     CHUNK_SERVER_CUT_OFF(
             WARNING,
             "a chunk server reaches the leader, but its connections with the named chunk servers have failed for 10 s. It gets new chunks only for lack of other servers",

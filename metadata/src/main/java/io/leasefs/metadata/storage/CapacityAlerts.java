@@ -24,8 +24,8 @@ final class CapacityAlerts {
                     AlertKind.DISK_FAILED,
                     "These disks are out of service: " + joinNames(failedDisks) + ".",
                     "A disk that returns is taken back, and otherwise its replicas are replaced after the dead-server"
-                            + " timeout or `leasefs admin declare-dead`. Mount each disk, or replace it and restart its server with"
-                            + " `leasefs chunk-server --format`."));
+                            + " timeout or `leasefs admin declare-dead`. Mount each disk, or replace it and run"
+ + " `leasefs chunk-server --format-disk DIRECTORY` on its machine."));
         }
         List<String> hungDisks = listDisks(status, ChunkServerStatus::getHungDisksList);
         if (!hungDisks.isEmpty()) {
