@@ -1,7 +1,5 @@
 package io.leasefs.chunkserver;
 
-import io.leasefs.chunkserver.volume.StorageFormatter;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
@@ -13,6 +11,7 @@ import io.leasefs.chunkserver.disk.LocalDisk;
 import io.leasefs.chunkserver.report.ReportService;
 import io.leasefs.chunkserver.volume.DirectoryProbe;
 import io.leasefs.chunkserver.volume.NoUsableDiskException;
+import io.leasefs.chunkserver.volume.StorageFormatter;
 import io.leasefs.chunkserver.volume.VolumeSet;
 import io.leasefs.protocol.credentials.ListenerConfig;
 import io.leasefs.protocol.disk.AttachedDisk;
@@ -106,7 +105,8 @@ public final class ChunkServerNode implements AutoCloseable {
         }
         DirectoryProbe.checkDirectories(List.of(target));
         if (!Files.isDirectory(target)) {
-            throw new IOException("data directory " + target + " does not exist. Mount the disk, and create the directory");
+            throw new IOException(
+                    "data directory " + target + " does not exist. Mount the disk, and create the directory");
         }
         List<Disk> otherDisks = new ArrayList<>();
         for (Path otherDirectory : directories) {

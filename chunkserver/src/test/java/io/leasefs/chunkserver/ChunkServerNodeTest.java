@@ -1,7 +1,5 @@
 package io.leasefs.chunkserver;
 
-import java.util.Map;
-
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -15,6 +13,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -54,7 +53,8 @@ final class ChunkServerNodeTest {
             waitForFailedDiskCount(node, 2);
             Map.of("first", "does not exist", "third", "is in use", "removed", "is not in data.directories")
                     .forEach((name, message) -> assertThatIOException()
-                            .isThrownBy(() -> ChunkServerNode.formatReplacementDisk(config, rootDirectory.resolve(name)))
+                            .isThrownBy(
+                                    () -> ChunkServerNode.formatReplacementDisk(config, rootDirectory.resolve(name)))
                             .withMessageContaining(message));
 
             ChunkServerNode.formatReplacementDisk(config, Files.createDirectory(directory));
@@ -66,7 +66,8 @@ final class ChunkServerNodeTest {
                 .isThrownBy(() -> ChunkServerNode.formatReplacementDisk(config, directory))
                 .withMessageContaining("is already formatted");
         assertThatIOException()
-                .isThrownBy(() -> ChunkServerNode.formatReplacementDisk(createConfig("cluster", "second"), unmountedDirectory))
+                .isThrownBy(() ->
+                        ChunkServerNode.formatReplacementDisk(createConfig("cluster", "second"), unmountedDirectory))
                 .withMessageContaining("no other data directory");
     }
 

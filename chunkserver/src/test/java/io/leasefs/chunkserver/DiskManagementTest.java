@@ -1,7 +1,5 @@
 package io.leasefs.chunkserver;
 
-import io.leasefs.chunkserver.volume.StorageFormatter;
-
 import static io.leasefs.chunkserver.ChunkServerFixture.PIPELINE_ID;
 import static io.leasefs.chunkserver.ChunkServerFixture.TERM;
 import static io.leasefs.chunkserver.ChunkServerFixture.VERSION;
@@ -10,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leasefs.chunkserver.ChunkServerFixture.Server;
 import io.leasefs.chunkserver.ChunkServerFixture.Writer;
+import io.leasefs.chunkserver.volume.StorageFormatter;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.FenceResult;
@@ -79,9 +78,12 @@ final class DiskManagementTest {
         fixture.waitUntil(() -> server.getReports().usage.getFailedDisksCount() == 1);
         disk.wipeDisk();
         fixture.scheduler.runFor(Duration.ofSeconds(10));
-        assertThat(server.getReports().usage.getFailedDisksList()).as("a blank disk may be an unmounted one").hasSize(1);
+        assertThat(server.getReports().usage.getFailedDisksList())
+                .as("a blank disk may be an unmounted one")
+                .hasSize(1);
 
-        StorageFormatter.formatReplacement("cluster", disk.mountDisk(), List.of(server.disks.getLast().mountDisk()));
+        StorageFormatter.formatReplacement(
+                "cluster", disk.mountDisk(), List.of(server.disks.getLast().mountDisk()));
 
         fixture.waitUntil(() -> server.getReports().usage.getFailedDisksCount() == 0);
         assertThat(server.getEndpoint().getBootId()).isEqualTo(bootId);

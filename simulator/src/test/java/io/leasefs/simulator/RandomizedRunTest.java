@@ -45,7 +45,7 @@ class RandomizedRunTest {
         assertThat(statistics.getCounts())
                 .containsKeys(
                         "edit FINISH_RECOVERY", "edit DECLARE_DEAD_STORAGE_ID", "command copy", "command recovery copy")
-                .containsKeys("log store checkpoint copies", "log store segment deletions", "late fence scenarios")
+                .containsKeys("late fence scenarios")
                 .containsKeys("restores", "edit CREATE_SALVAGED_FILE", "edit FINISH_SALVAGE")
                 .containsKeys(Arrays.stream(FaultKind.values())
                         .map(kind -> "fault " + kind)

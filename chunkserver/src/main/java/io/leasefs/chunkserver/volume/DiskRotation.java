@@ -42,7 +42,9 @@ final class DiskRotation {
         }
         long medianBytes = availableBytes[(availableBytes.length - 1) / 2];
         int[] weights = volumes.stream()
-                .mapToInt(volume -> filter.test(volume) ? computeWeight(volume.getAvailableBytes(), medianBytes, volume.getJournalStatus()) : 0)
+                .mapToInt(volume -> filter.test(volume)
+                        ? computeWeight(volume.getAvailableBytes(), medianBytes, volume.getJournalStatus())
+                        : 0)
                 .toArray();
         int maxWeight = Arrays.stream(weights).max().orElseThrow();
         while (true) {

@@ -75,7 +75,8 @@ public final class StorageFormatter {
             state = mergeStates(clusterId, state, otherDisk, diskState);
         }
         if (state == null) {
-            throw new IOException("no other data directory has the server's identity. If all disks are new, restart the server with --format");
+            throw new IOException(
+                    "no other data directory has the server's identity. If all disks are new, restart the server with --format");
         }
         ReplicaStores.formatStore(disk);
         StateFile.createFile(disk, state);

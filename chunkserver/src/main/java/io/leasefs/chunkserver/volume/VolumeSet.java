@@ -1,7 +1,5 @@
 package io.leasefs.chunkserver.volume;
 
-import java.util.function.Predicate;
-
 import io.leasefs.chunkserver.disk.DirectoryLock;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.disk.WriteMonitor;
@@ -31,6 +29,7 @@ import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -226,8 +225,10 @@ public final class VolumeSet {
                     "the server has reached the %d replicas that its heap size allows",
                     maxReplicaCount);
         }
-        Predicate<Volume> hasSpace = volume -> acceptsReplicas(volume) && volume.getAvailableBytes() >= Math.max(requiredBytes, 1);
-        Volume selected = rotation.selectVolume(volumes, hasSpace.and(volume -> !volume.getMonitor().isSlow()));
+        Predicate<Volume> hasSpace =
+                volume -> acceptsReplicas(volume) && volume.getAvailableBytes() >= Math.max(requiredBytes, 1);
+        Volume selected = rotation.selectVolume(
+                volumes, hasSpace.and(volume -> !volume.getMonitor().isSlow()));
         selected = selected != null ? selected : rotation.selectVolume(volumes, hasSpace);
         if (selected != null) {
             return selected;
@@ -328,9 +329,9 @@ public final class VolumeSet {
         volume.storeState(getState());
         returningVolumes.add(volume);
         DiskTasks.handleCompletion(loop, returnListener.addReplicas(replicas), () -> {
-returningVolumes.remove(volume);
-stores.journalDirectory().deleteUnusedJournals(loop, this);
-});
+            returningVolumes.remove(volume);
+            stores.journalDirectory().deleteUnusedJournals(loop, this);
+        });
     }
 
     /** Returns whether the limit is reached, and logs the first time. */

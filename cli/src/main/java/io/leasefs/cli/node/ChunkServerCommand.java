@@ -1,7 +1,5 @@
 package io.leasefs.cli.node;
 
-import picocli.CommandLine.Option;
-
 import io.leasefs.chunkserver.ChunkServerConfig;
 import io.leasefs.chunkserver.ChunkServerNode;
 import io.leasefs.chunkserver.ChunkServerSettings;
@@ -15,13 +13,15 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 @Command(name = "chunk-server", description = "Run the chunk server that --config describes, in the foreground.")
 public final class ChunkServerCommand extends StorageNodeCommand {
     @Option(
             names = "--format-disk",
             paramLabel = "DIRECTORY",
-            description = "Format this one data directory after its disk was replaced, and exit. The running server then uses it.")
+            description =
+                    "Format this one data directory after its disk was replaced, and exit. The running server then uses it.")
     Optional<Path> replacedDirectory = Optional.empty();
 
     @Override
@@ -31,7 +31,8 @@ public final class ChunkServerCommand extends StorageNodeCommand {
         } else if (shouldFormat || shouldOnlyFormat) {
             throw new IOException("--format-disk excludes --format and --format-only");
         } else {
-            ChunkServerNode.formatReplacementDisk(NodeConfigFiles.readChunkServerConfig(loadProperties(getConfigFile())), replacedDirectory.get());
+            ChunkServerNode.formatReplacementDisk(
+                    NodeConfigFiles.readChunkServerConfig(loadProperties(getConfigFile())), replacedDirectory.get());
         }
     }
 

@@ -25,7 +25,7 @@ final class CapacityAlerts {
                     "These disks are out of service: " + joinNames(failedDisks) + ".",
                     "A disk that returns is taken back, and otherwise its replicas are replaced after the dead-server"
                             + " timeout or `leasefs admin declare-dead`. Mount each disk, or replace it and run"
- + " `leasefs chunk-server --format-disk DIRECTORY` on its machine."));
+                            + " `leasefs chunk-server --format-disk DIRECTORY` on its machine."));
         }
         List<String> hungDisks = listDisks(status, ChunkServerStatus::getHungDisksList);
         if (!hungDisks.isEmpty()) {

@@ -651,8 +651,7 @@ class DamagedRestoreTest extends RestoreFixture {
         }
         ByteString backup = cluster.takeBackup();
         closeAndBackUp();
-        // This empties the caches. After read errors in its start, the log store would give no final answer for an
-        // hour.
+        // This empties the caches.
         cluster.getChunkServers().forEach(SimulatedNode::restartProcess);
         runForSeconds(5);
         return backup;
