@@ -130,8 +130,13 @@ function drawTimeline(element, bounds, labelIntervalMillis) {
 
 function listGaps() {
   const totalMillis = day.gaps.reduce((sum, gap) => sum + gap.end - gap.start, 0);
+  // A signed link may cover only a part of the day, so the summary states its range.
+  const ranges = [...day.spans, ...day.gaps].sort((first, second) => first.start - second.start);
   getElement("gap-summary").textContent =
-    day.spans.length === 0 ? "No footage on this day" : day.gaps.length === 0 ? "No gap on this day" : `Gaps on this day: ${day.gaps.length}, ${formatDuration(totalMillis)} in all`;
+    day.spans.length === 0
+      ? "No footage on this day"
+      : `Gaps from ${formatTimeOfDay(ranges[0].start)} to ${formatTimeOfDay(ranges.at(-1).end)}: ` +
+        (day.gaps.length === 0 ? "none" : `${day.gaps.length}, ${formatDuration(totalMillis)} in all`);
   getElement("gaps").replaceChildren(
     ...day.gaps.slice(0, MAX_LISTED_GAPS).map((gap) =>
       Object.assign(document.createElement("li"), {
@@ -191,7 +196,9 @@ function loadPlaylist(from, to) {
   }
   playlistEnd = to;
   const url = createUrl("playlist", from, to);
-  const hls = new Hls({ autoStartLoad: false, liveSyncDurationCount: 1.5, backBufferLength: 120 });
+  // After a stall, live playback runs faster, or skips ahead. A growing playlist from a past time must do neither.
+  const liveOptions = from === null ? { maxLiveSyncPlaybackRate: 1.5, liveMaxLatencyDurationCount: 4 } : {};
+  const hls = new Hls({ autoStartLoad: false, liveSyncDurationCount: 1.5, backBufferLength: 120, ...liveOptions });
   player = hls;
   hls.once(Hls.Events.MANIFEST_PARSED, (_, { levels }) => {
     // A playlist starts at the key frame before `from`.

@@ -106,6 +106,7 @@ class PlayerPageTest {
         browser.setDownloadDirectory(Files.createDirectory(directory.resolve("downloads")));
         browser.openUrl(gateway.getScheme() + gateway.address + link + "?player");
         browser.waitForText("#clock", "17:30:2[0-5]");
+        browser.waitForText("#gap-summary", "^Gaps from 17:30:05 to 17:30:25: 1,");
 
         setValue("clip-from", "2026-03-01T17:30:00");
         setValue("clip-to", "2026-03-01T17:31:00");
@@ -137,6 +138,24 @@ class PlayerPageTest {
 
         waitUntil("the second file is shown", () -> browser.evaluateCondition(VIDEO + ".videoWidth == 160"));
         second.writer.closeAtEnd();
+    }
+
+    @Test
+    void returnsToLiveEdgeAfterStall() throws Exception {
+        double startSeconds = Math.floor(TestFeed.getSeconds(Instant.now())) - 20;
+        TestFeed.Upload upload = feed.startUpload(feed.encodeSource(Format.TS, 20, ""));
+        upload.writeSeconds(0, 10, startSeconds);
+        browser.openUrl(gateway.getFileUrl(feed.path) + "?player");
+        waitUntil("playback has started", () -> browser.evaluateCondition(VIDEO + ".videoWidth == 320"));
+        browser.evaluateExpression(VIDEO + ".pause()");
+
+        upload.writeSeconds(10, 20, startSeconds + 10);
+
+        long minTimeMillis = TestFeed.getTime(startSeconds + 15).toEpochMilli();
+        waitUntil(
+                "the player has skipped ahead",
+                () -> browser.evaluateCondition("player.playingDate >= " + minTimeMillis));
+        upload.writer.closeAtEnd();
     }
 
     @Test
