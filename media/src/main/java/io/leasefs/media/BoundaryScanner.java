@@ -7,7 +7,7 @@ import io.leasefs.media.parser.ParserListener;
 import io.leasefs.media.scan.ContainerFormat;
 import io.leasefs.media.scan.InputFormat;
 import io.leasefs.media.time.CaptureTimer;
-import io.leasefs.media.time.Continuity;
+import io.leasefs.media.time.PrimaryFrame;
 import java.nio.ByteBuffer;
 import java.util.regex.Pattern;
 
@@ -138,8 +138,13 @@ public final class BoundaryScanner {
         }
 
         @Override
-        public void startPrimaryFrame(long offset, long tableBytes, long bufferedMillis, Continuity continuity) {
-            timer.startFrame(offset, tableBytes, bufferedMillis, continuity);
+        public void startPrimaryFrame(PrimaryFrame frame) {
+            timer.startFrame(frame);
+        }
+
+        @Override
+        public void correctDuration(long durationMillis) {
+            timer.correctDuration(durationMillis);
         }
 
         @Override

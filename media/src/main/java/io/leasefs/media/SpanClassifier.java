@@ -12,7 +12,7 @@ import io.leasefs.media.scan.ScanPosition.State;
 import io.leasefs.media.scan.Span;
 import io.leasefs.media.scan.Span.Kind;
 import io.leasefs.media.time.CaptureTimer;
-import io.leasefs.media.time.Continuity;
+import io.leasefs.media.time.PrimaryFrame;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -232,10 +232,15 @@ final class SpanClassifier implements ParserListener {
     }
 
     @Override
-    public void startPrimaryFrame(long offset, long tableBytes, long bufferedMillis, Continuity continuity) {
+    public void startPrimaryFrame(PrimaryFrame frame) {
         if (!isLoadingHeader) {
-            timer.startFrame(offset, tableBytes, bufferedMillis, continuity);
+            timer.startFrame(frame);
         }
+    }
+
+    @Override
+    public void correctDuration(long durationMillis) {
+        timer.correctDuration(durationMillis);
     }
 
     @Override

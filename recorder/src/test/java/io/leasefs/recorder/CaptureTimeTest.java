@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The capture times in a recorder's files, which are those of the frames' arrival whatever happens to the upload. */
 class CaptureTimeTest extends SimulatedRecorder {
     @ParameterizedTest
-    @ValueSource(strings = {"none", "outage", "restart", "lease"})
+    @ValueSource(strings = {"none", "outage", "restart", "lease", "stall"})
     void storesArrivalOfEachKeyFrame(String fault) throws Exception {
         byte[] clip = Clips.encodeClip(CLIP_SECONDS, Clips.H264_AND_AAC + " -sc_threshold 0" + Clips.MPEG_TS);
         var offsets = new ArrayList<>(Clips.findVideoFrames(clip));
@@ -23,7 +23,13 @@ class CaptureTimeTest extends SimulatedRecorder {
         offsets.add(clip.length);
         cluster.runFor(Duration.ofSeconds(1));
         for (int index = 0; index < STEP_COUNT; index++) {
-            if (index == 60 && !fault.equals("none")) {
+            if (fault.equals("stall") && (index == 60 || index == 160)) {
+                if (index == 60) {
+                    host.node.getHost().pauseProcess();
+                } else {
+                    host.node.getHost().resumeProcess();
+                }
+            } else if (index == 60 && !fault.equals("none")) {
                 startOutage();
             }
             host.pipe.writeBytes(

@@ -134,7 +134,7 @@ public final class TestFeed {
             writer = new RecordingWriter(output, flush -> lastFlush = flush, () -> Instant.ofEpochMilli(nowMillis));
         }
 
-        /** Writes and flushes a part of the source, whose first frame is captured at {@code startSeconds}. MP4 arrives a fragment late. */
+        /** Writes and flushes a part of the source, whose first frame is captured at {@code startSeconds}. A fragment or cluster arrives at its end. */
         public void writeSeconds(int firstSecond, int endSecond, double startSeconds) throws IOException {
             writeBeforePause(firstSecond, endSecond, startSeconds, 0);
         }
@@ -145,13 +145,13 @@ public final class TestFeed {
             int unitCount = source.format == Format.TS ? 25 : 1;
             for (int index = firstSecond * unitCount; index < endSecond * unitCount; index++) {
                 // The encoder has held the fragment in which a pause began.
-                boolean isHeld = source.format == Format.MP4 && index == endSecond - 1 && resumeSeconds > 0;
+                boolean isHeld = source.format != Format.TS && index == endSecond - 1 && resumeSeconds > 0;
                 nowMillis = isHeld
                         ? getTime(resumeSeconds).toEpochMilli()
                         : getTime(startSeconds
                                         + (double) index / unitCount
                                         - firstSecond
-                                        + (source.format == Format.MP4 ? 1 : 0))
+                                        + (source.format == Format.TS ? 0 : 1))
                                 .toEpochMilli();
                 writer.write(ByteBuffer.wrap(source.units.get(index)));
                 if ((index + 1) % unitCount == 0) {

@@ -14,6 +14,7 @@ import io.leasefs.media.parser.ParserListener;
 import io.leasefs.media.scan.ContainerFormat;
 import io.leasefs.media.scan.Replacement;
 import io.leasefs.media.time.Continuity;
+import io.leasefs.media.time.PrimaryFrame;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -76,6 +77,7 @@ public final class MatroskaParser extends ElementParser {
     private boolean hasTracks;
     private long clusterOffset = -1;
     private long timedClusterOffset = -1;
+    private final ClusterClock clock = new ClusterClock();
 
     /** 0 if the cluster does not declare its size, or has ended. */
     private long clusterEndOffset;
@@ -191,14 +193,20 @@ public final class MatroskaParser extends ElementParser {
         boolean isKept = listener.needsKeyFrames();
         switch (element.id()) {
             case Element.EBML -> documentHeader = isKept ? collectedPart.concat(UNSIZED_SEGMENT) : ByteString.EMPTY;
-            case Element.INFO -> info = isKept && clusterOffset < 0 && isIntact(body) ? collectedPart : info;
+            case Element.INFO -> {
+                info = isKept && clusterOffset < 0 && isIntact(body) ? collectedPart : info;
+                clock.parseInfo(body);
+            }
             case Element.TRACKS -> {
                 if (!hasTracks && isIntact(body)) {
                     tracks = isKept ? collectedPart : ByteString.EMPTY;
                     parseTracks(body);
                 }
             }
-            case Element.TIMESTAMP -> clusterTimestamp = collectedPart;
+            case Element.TIMESTAMP -> {
+                clusterTimestamp = collectedPart;
+                clock.setClusterTicks(Element.readUnsigned(body));
+            }
             case Element.CHECKSUM -> checksumOffset = checksumOffset > clusterOffset ? checksumOffset : elementOffset;
             case Element.REFERENCE_BLOCK -> hasGroupReference = true;
             case Element.BLOCK -> groupBlock = hasBlockHeader(body) ? body : null;
@@ -222,6 +230,10 @@ public final class MatroskaParser extends ElementParser {
         if (clusterEndOffset == 0
                 ? groupEndOffset == 0 && (endsGroup || element.id() == Element.SIMPLE_BLOCK || followsClusters)
                 : getOffset() == clusterEndOffset) {
+            long durationMillis = clock.endCluster();
+            if (clusterEndOffset > 0 && timedClusterOffset == clusterOffset) {
+                listener.correctDuration(durationMillis);
+            }
             clusterEndOffset = 0;
             sizedClusterHeaderBytes = 0;
             if (!isBeforeFirstFrame()) {
@@ -313,11 +325,17 @@ public final class MatroskaParser extends ElementParser {
         if (trackNumber != 0 && Element.readVarint(block, 0) != trackNumber) {
             return;
         }
-        if (timedClusterOffset != clusterOffset && listener.getBoundary() <= clusterOffset) {
+        Continuity continuity = clock.addBlock(block);
+        boolean isBuffered = clusterEndOffset > 0;
+        boolean startsCluster = timedClusterOffset != clusterOffset && listener.getBoundary() <= clusterOffset;
+        if (startsCluster || !isBuffered) {
             timedClusterOffset = clusterOffset;
-            listener.startPrimaryFrame(clusterOffset, 0, 0, Continuity.CONTINUOUS);
-        } else if (clusterEndOffset == 0) {
-            listener.startPrimaryFrame(blockOffset, 0, 0, Continuity.CONTINUOUS);
+            listener.startPrimaryFrame(new PrimaryFrame(
+                    startsCluster ? clusterOffset : blockOffset,
+                    0,
+                    isBuffered ? clock.getLastClusterMillis() : clock.getStepMillis(),
+                    isBuffered,
+                    continuity));
         }
         if (isKeyFrame) {
             listener.markKeyFrame();

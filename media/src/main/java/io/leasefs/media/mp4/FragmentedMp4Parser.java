@@ -16,6 +16,7 @@ import io.leasefs.media.scan.Replacement;
 import io.leasefs.media.scan.ScanPosition;
 import io.leasefs.media.time.CaptureTimer;
 import io.leasefs.media.time.Continuity;
+import io.leasefs.media.time.PrimaryFrame;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
@@ -285,13 +286,14 @@ public final class FragmentedMp4Parser extends ElementParser {
         }
         long step = tracks.get(0).getStartTime() - primaryEndTime;
         primaryEndTime = tracks.get(tracks.size() - 1).getEndTime();
-        listener.startPrimaryFrame(
+        listener.startPrimaryFrame(new PrimaryFrame(
                 unitOffset,
                 0,
                 (long) Math.min(MAX_BUFFERED_MILLIS, ticks * 1000 / timescale),
+                true,
                 tracks.get(0).hasStartTime() && Math.abs(step) > maxTicks
                         ? Continuity.JUMP
-                        : hasPause ? Continuity.INNER_PAUSE : Continuity.CONTINUOUS);
+                        : hasPause ? Continuity.INNER_PAUSE : Continuity.CONTINUOUS));
         if (tracks.stream().anyMatch(track -> track.findFirstKeyFrame() != null)) {
             listener.markKeyFrame();
         }
@@ -302,11 +304,12 @@ public final class FragmentedMp4Parser extends ElementParser {
         for (TrackFragment track : fragment.findTracks(1)) {
             if (timedUnitOffset != unitOffset) {
                 timedUnitOffset = unitOffset;
-                listener.startPrimaryFrame(
+                listener.startPrimaryFrame(new PrimaryFrame(
                         unitOffset,
                         0,
                         Math.min(MAX_BUFFERED_MILLIS, track.getSampleCount() * ASSUMED_FRAME_MILLIS),
-                        Continuity.CONTINUOUS);
+                        true,
+                        Continuity.CONTINUOUS));
             }
             if (track.findFirstKeyFrame() != null) {
                 listener.markKeyFrame();

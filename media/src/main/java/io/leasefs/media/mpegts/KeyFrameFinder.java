@@ -11,6 +11,7 @@ import io.leasefs.media.scan.EntryPoint;
 import io.leasefs.media.scan.Problem;
 import io.leasefs.media.time.CaptureTimer;
 import io.leasefs.media.time.Continuity;
+import io.leasefs.media.time.PrimaryFrame;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
@@ -241,11 +242,12 @@ final class KeyFrameFinder {
         boolean startsAtTables = stream.isRandomAccessPoint()
                 && tablesOffset >= listener.getBoundary()
                 && tablesOffset < stream.getUnitOffset();
-        listener.startPrimaryFrame(
+        listener.startPrimaryFrame(new PrimaryFrame(
                 startsAtTables ? tablesOffset : stream.getUnitOffset(),
                 startsAtTables ? stream.getUnitOffset() - tablesOffset : 0,
-                0,
-                step < -MAX_REORDERING_TICKS || step > MAX_PAUSE_TICKS ? Continuity.JUMP : Continuity.CONTINUOUS);
+                Math.max(0, Math.round(step / 90.0)),
+                false,
+                step < -MAX_REORDERING_TICKS || step > MAX_PAUSE_TICKS ? Continuity.JUMP : Continuity.CONTINUOUS));
         if (startsAtTables) {
             listener.markKeyFrame();
         }

@@ -2,7 +2,7 @@ package io.leasefs.media.parser;
 
 import io.leasefs.media.scan.Problem;
 import io.leasefs.media.scan.Replacement;
-import io.leasefs.media.time.Continuity;
+import io.leasefs.media.time.PrimaryFrame;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.Set;
@@ -53,10 +53,13 @@ public interface ParserListener {
     }
 
     /** See {@link io.leasefs.media.time.CaptureTimer#startFrame}. Also reported without {@link #needsKeyFrames}. */
-    default void startPrimaryFrame(long offset, long tableBytes, long bufferedMillis, Continuity continuity) {}
+    default void startPrimaryFrame(PrimaryFrame frame) {}
 
     /** The last {@link #startPrimaryFrame} has a key frame. Also reported without {@link #needsKeyFrames}, and early in a large frame. */
     default void markKeyFrame() {}
+
+    /** See {@link io.leasefs.media.time.CaptureTimer#correctDuration}. */
+    default void correctDuration(long durationMillis) {}
 
     default void addReplacement(Replacement replacement) {}
 

@@ -37,6 +37,20 @@ public final class CaptureTimer {
     private final Deque<OffsetTime> frames = new ArrayDeque<>();
 
     private @Nullable TimeMark lastKeyMark;
+    private long mediaMillisSinceKeyMark;
+    private @Nullable InitialBurst burst;
+
+    /** Is set while the frames are those that have waited for the receiver. */
+    private @Nullable Backlog backlog;
+
+    private long stallOffset = Long.MAX_VALUE;
+
+    /** A writer has taken the marks below this offset, so they can no longer change. */
+    private long usedEndOffset;
+
+    /** The last frame cannot have started before this time. */
+    private long earliestMillis;
+
     private long boundary;
     private long containerOffset = -1;
     private long frameOffset = -1;
@@ -79,51 +93,75 @@ public final class CaptureTimer {
         frameOffset = -1;
     }
 
+    /** The receiver has not read for a while, so the bytes from {@code offset} on may have waited for it. It precedes their scan. */
+    public void addReceiverStall(long offset) {
+        stallOffset = Math.min(stallOffset, offset);
+    }
+
     /**
-     * A frame of the primary stream starts, or a fragment that its encoder has buffered for {@code bufferedMillis}, up to any pause in it.
-     *
-     * <p>A fragment leaves its encoder when the next one begins. So one that arrives late began on time, and contains the pause. Unless its
-     * timestamps locate that pause, all of it counts as part of the gap.
-     *
-     * @param tableBytes the length of the program tables at {@code offset}, which may have arrived before the frame
+     * A buffered frame that arrives late began on time, and contains the pause. Unless its timestamps locate that pause, all of it counts as
+     * part of the gap. Frames that have waited for the receiver are dated by their timestamps.
      */
-    public void startFrame(long offset, long tableBytes, long bufferedMillis, Continuity continuity) {
-        long arrivalMillis = findArrivalMillis(offset + tableBytes);
+    public void startFrame(PrimaryFrame frame) {
+        long arrivalMillis = findArrivalMillis(frame.offset() + frame.tableBytes());
         if (arrivalMillis <= 0) {
             return;
         }
-        boolean isClockStep = arrivalMillis < lastArrivalMillis - MAX_PAUSE_MILLIS;
-        long startMillis = Math.max(isClockStep ? 1 : Math.max(1, frameEndMillis), arrivalMillis - bufferedMillis);
+        long intervalMillis = arrivalMillis - lastArrivalMillis;
+        boolean isClockStep = intervalMillis < -MAX_PAUSE_MILLIS;
         lastArrivalMillis = isClockStep ? arrivalMillis : Math.max(lastArrivalMillis, arrivalMillis);
-        frameOffset = isInterrupted && containerOffset >= boundary ? containerOffset : offset;
+        boolean isOtherStream = isInterrupted || isClockStep || frame.continuity() == Continuity.JUMP;
+        updateBacklog(frame, intervalMillis, isOtherStream);
+        long endMillis =
+                backlog == null ? arrivalMillis : Math.min(arrivalMillis, frameEndMillis + frame.durationMillis());
+        earliestMillis = isClockStep ? 1 : Math.max(1, frameEndMillis);
+        long startMillis = Math.max(earliestMillis, endMillis - (frame.isBuffered() ? frame.durationMillis() : 0));
+        frameOffset = isInterrupted && containerOffset >= boundary ? containerOffset : frame.offset();
         boolean isLate = startMillis - frameEndMillis > MAX_PAUSE_MILLIS;
-        boolean isBuffered = bufferedMillis > 0 || continuity == Continuity.INNER_PAUSE;
-        boolean isBreak = isInterrupted
-                || followsPause
-                || isClockStep
-                || continuity == Continuity.JUMP
-                || (isLate && !isBuffered);
+        boolean isBreak = isOtherStream || followsPause || (isLate && !frame.isBuffered());
         followsPause = !isBreak && isLate;
         if (isBreak) {
             if (!isInterrupted) {
-                addEndMark(offset);
+                addEndMark(frame.offset());
             }
             isClockStepPending |= isClockStep;
             isKeyMarkRequired = true;
             marksByOffset.put(frameOffset, new TimeMark(frameOffset, startMillis, false, true, isClockStep, false));
-        } else if (isBuffered) {
+            burst = isOtherStream ? new InitialBurst(frame, frameOffset, startMillis, earliestMillis) : null;
+        } else if (frame.isBuffered()) {
             startMillis = frameEndMillis;
         }
+        mediaMillisSinceKeyMark += frame.durationMillis();
         frameStartMillis = startMillis;
         frameEndMillis = followsPause
-                ? startMillis + (continuity == Continuity.INNER_PAUSE ? bufferedMillis : 0)
-                : Math.max(startMillis, arrivalMillis);
+                ? startMillis + (frame.continuity() == Continuity.INNER_PAUSE ? frame.durationMillis() : 0)
+                : Math.max(startMillis, endMillis);
+        if (!isBreak) {
+            updateBurst(frame, arrivalMillis, intervalMillis);
+        }
         addRecent(frames, new OffsetTime(frameOffset, frameEndMillis));
         keyFragmentCount = hasKeyFrame ? keyFragmentCount : 0;
-        isFragment = bufferedMillis > 0;
+        isFragment = frame.isBuffered();
         hasKeyFrame = false;
         isInterrupted = false;
         containerOffset = -1;
+    }
+
+    /** The last buffered frame has ended, and only now is its duration known. That dates it if it has no predecessor. */
+    public void correctDuration(long durationMillis) {
+        TimeMark mark = marksByOffset.get(frameOffset);
+        if (mark != null && mark.isDiscontinuity() && frameOffset >= usedEndOffset) {
+            frameStartMillis = Math.max(earliestMillis, frameEndMillis - durationMillis);
+            marksByOffset.put(frameOffset, mark.withTime(frameStartMillis));
+            lastKeyMark = mark.isKeyFrame() ? mark.withTime(frameStartMillis) : lastKeyMark;
+            if (burst != null) {
+                burst = new InitialBurst(
+                        new PrimaryFrame(frameOffset, 0, durationMillis, true, Continuity.JUMP),
+                        frameOffset,
+                        frameStartMillis,
+                        earliestMillis);
+            }
+        }
     }
 
     /** The last frame or fragment has a key frame. A repeated call has no effect. */
@@ -134,6 +172,7 @@ public final class CaptureTimer {
         hasKeyFrame = true;
         keyFragmentCount = Math.min(keyFragmentCount + 1, MAX_RECENT_COUNT);
         if (isKeyMarkRequired
+                || mediaMillisSinceKeyMark >= MIN_KEY_FRAME_DISTANCE_MILLIS
                 || lastKeyMark == null
                 || frameStartMillis - lastKeyMark.timeMillis() >= MIN_KEY_FRAME_DISTANCE_MILLIS
                 || frameOffset - lastKeyMark.offset() >= MIN_KEY_FRAME_DISTANCE_BYTES) {
@@ -142,17 +181,20 @@ public final class CaptureTimer {
             lastKeyMark = new TimeMark(frameOffset, frameStartMillis, true, isDiscontinuity, isClockStepPending, false);
             marksByOffset.put(frameOffset, lastKeyMark);
             isKeyMarkRequired = false;
+            mediaMillisSinceKeyMark = 0;
             isClockStepPending = false;
         }
     }
 
     /** Returns the marks with offsets in {@code [startOffset, endOffset)}. */
     public List<TimeMark> listMarks(long startOffset, long endOffset) {
+        usedEndOffset = Math.max(usedEndOffset, endOffset);
         return List.copyOf(marksByOffset.subMap(startOffset, endOffset).values());
     }
 
     /** Returns the mark for the first byte of a file that starts at the key frame at {@code offset}. */
     public @Nullable TimeMark findStartMark(long offset) {
+        usedEndOffset = Math.max(usedEndOffset, offset + MAX_TABLE_BYTES);
         Map.Entry<Long, TimeMark> next = marksByOffset.ceilingEntry(offset);
         Map.Entry<Long, TimeMark> entry =
                 next != null && next.getValue().isKeyFrame() && next.getKey() - offset <= MAX_TABLE_BYTES
@@ -200,6 +242,39 @@ public final class CaptureTimer {
         Long keptOffset = marksByOffset.lowerKey(offset);
         if (keptOffset != null) {
             marksByOffset.headMap(keptOffset).clear();
+        }
+    }
+
+    private void updateBacklog(PrimaryFrame frame, long intervalMillis, boolean isOtherStream) {
+        if (frame.offset() + frame.tableBytes() >= stallOffset) {
+            stallOffset = Long.MAX_VALUE;
+            backlog = new Backlog();
+        } else if (backlog != null) {
+            backlog.addFrame(frame.durationMillis(), intervalMillis);
+        }
+        if (backlog != null
+                && (backlog.hasEnded()
+                        || isOtherStream
+                        || followsPause
+                        || frame.continuity() == Continuity.INNER_PAUSE)) {
+            backlog = null;
+        }
+    }
+
+    /** Corrects the marks of the burst once it has ended, unless a writer has taken one of them. */
+    private void updateBurst(PrimaryFrame frame, long arrivalMillis, long intervalMillis) {
+        InitialBurst current = burst;
+        if (current == null || current.getOffset() < usedEndOffset || followsPause) {
+            burst = null;
+            return;
+        }
+        current.addFrame(frame, arrivalMillis, intervalMillis);
+        if (current.hasEnded()) {
+            marksByOffset
+                    .tailMap(current.getOffset(), true)
+                    .replaceAll((offset, mark) -> mark.withTime(current.correctTime(offset, mark.timeMillis())));
+            lastKeyMark = lastKeyMark == null ? null : marksByOffset.getOrDefault(lastKeyMark.offset(), lastKeyMark);
+            burst = null;
         }
     }
 

@@ -14,6 +14,10 @@ public record TimeMark(
         boolean isDiscontinuity,
         boolean isClockStep,
         boolean precedesKeyFrame) {
+    TimeMark withTime(long newMillis) {
+        return new TimeMark(offset, newMillis, isKeyFrame, isDiscontinuity, isClockStep, precedesKeyFrame);
+    }
+
     TimeMark(long offset, long timeMillis, boolean precedesKeyFrame) {
         this(offset, timeMillis, false, false, false, precedesKeyFrame);
     }

@@ -104,6 +104,9 @@ final class InputScan {
         Arrival arrival = isRaw ? null : spool.findStoredArrival(offset);
         if (arrival != null) {
             timer.addArrival(offset, arrival.timeMillis());
+            if (spool.hasReceiverStall(offset)) {
+                timer.addReceiverStall(offset);
+            }
             endOffset = Math.min(endOffset, arrival.endOffset());
         } else if (settings.names().isSeries()) {
             // A span of text must not cover two periods.

@@ -19,6 +19,8 @@ public final class InputReader {
     static final String MARKER_NAME = "unconsumed";
 
     private static final int RETRY_DELAY_MILLIS = 100;
+    private static final int STALL_MILLIS = 1000;
+    private static final int MAX_WATCHED_IDLE_MILLIS = 10_000;
 
     private enum State {
         READABLE,
@@ -39,6 +41,9 @@ public final class InputReader {
     private boolean mayHaveMarker;
     private boolean hasRestoredMarker;
     private long retryMillis;
+    private long lastBlockMillis;
+    private long lastStepMillis = -STALL_MILLIS;
+    private long stallEndMillis = -STALL_MILLIS;
     private @Nullable IOException readError;
 
     public InputReader(RecorderLoop loop, Spool spool, InputSource input) throws IOException {
@@ -66,11 +71,20 @@ public final class InputReader {
 
     /** Stores the next block of the input if there is one, and returns whether it did. */
     public boolean tryStoreBlock() {
-        if (!spool.isInputRegistered() || !loop.checkDeadline(retryMillis) || !(block.hasRemaining() || peekBlock())) {
+        if (!spool.isInputRegistered() || !loop.checkDeadline(retryMillis)) {
+            return false;
+        }
+        detectStall();
+        if (!(block.hasRemaining() || peekBlock())) {
             return false;
         }
         try {
+            if (loop.getNowMillis() < stallEndMillis + STALL_MILLIS / 2) {
+                spool.addReceiverStall();
+                stallEndMillis = -STALL_MILLIS;
+            }
             storeBlock();
+            lastBlockMillis = loop.getNowMillis();
             return true;
         } catch (IOException error) {
             spool.handleWriteFailure(error);
@@ -87,6 +101,18 @@ public final class InputReader {
     static Optional<Long> readMarker(SpoolStorage storage) throws IOException {
         return Optional.ofNullable(
                 Longs.tryParse(US_ASCII.decode(storage.readFile(MARKER_NAME)).toString()));
+    }
+
+    /** Steps run at least twice per {@link #STALL_MILLIS}, unless the process is paused or the spool is full. */
+    private void detectStall() {
+        long nowMillis = loop.getNowMillis();
+        if (nowMillis - lastStepMillis >= STALL_MILLIS && lastStepMillis - lastBlockMillis < MAX_WATCHED_IDLE_MILLIS) {
+            stallEndMillis = nowMillis;
+        }
+        lastStepMillis = nowMillis;
+        if (state != State.ENDED && nowMillis - lastBlockMillis < MAX_WATCHED_IDLE_MILLIS) {
+            loop.checkDeadline(nowMillis + STALL_MILLIS / 2);
+        }
     }
 
     private boolean peekBlock() {

@@ -10,6 +10,7 @@ import io.leasefs.recorder.wire.UploadProgress;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * the stored index identifies its source. So a restart can tell which input the cluster lacks, and whether its own continues it.
  */
 public final class Spool {
+    private static final int MAX_STALL_COUNT = 1024;
+
     public static final int MAX_APPEND_BYTES = 64 << 10;
 
     private static final int INDEX_RETRY_DELAY_MILLIS = 100;
@@ -48,6 +51,7 @@ public final class Spool {
     private final TreeMap<Long, Long> legacyTimesByOffset = new TreeMap<>();
     private final ArrayDeque<Long> recentEndOffsets = new ArrayDeque<>();
     private final long restoredEndOffset;
+    private final LinkedHashSet<Long> stallOffsets = new LinkedHashSet<>();
     private boolean isInputRegistered = true;
     private boolean isIndexStale;
     private boolean isSavingIndex;
@@ -155,6 +159,18 @@ public final class Spool {
         return new Arrival(
                 legacyTime == null ? loop.getWallClockMillis() : legacyTime.getValue(),
                 nextOffset == null ? log.getEndOffset() : nextOffset);
+    }
+
+    /** The next input may have waited for this process, which has not read for a while. Only this process remembers that. */
+    void addReceiverStall() {
+        stallOffsets.add(getEndOffset());
+        if (stallOffsets.size() > MAX_STALL_COUNT) {
+            stallOffsets.removeFirst();
+        }
+    }
+
+    public boolean hasReceiverStall(long offset) {
+        return stallOffsets.contains(offset);
     }
 
     /** Returns null if no time is stored for the byte at {@code offset}, or that time is damaged. */

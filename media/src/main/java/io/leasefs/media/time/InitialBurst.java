@@ -1,0 +1,54 @@
+package io.leasefs.media.time;
+
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** The first frames of a stream, which ffmpeg holds while it probes its input. Their times follow from the frames that come on time. */
+final class InitialBurst {
+    /** A longer burst is the copy of a file, which keeps its arrival times. */
+    private static final long MAX_DURATION_MILLIS = 10_000;
+
+    /** A smaller delay is jitter. */
+    private static final long MIN_DELAY_MILLIS = 200;
+
+    private static final int MAX_FRAME_COUNT = 2000;
+
+    private final NavigableMap<Long, Long> mediaMillisByOffset = new TreeMap<>();
+    private final Backlog backlog = new Backlog();
+    private final long earliestMillis;
+    private final long datedStartMillis;
+    private long mediaMillis;
+    private long startMillis;
+
+    /** {@code first} was dated {@code startMillis} by its arrival, and cannot precede {@code earliestMillis}. */
+    InitialBurst(PrimaryFrame first, long offset, long startMillis, long earliestMillis) {
+        this.earliestMillis = earliestMillis;
+        this.datedStartMillis = startMillis;
+        this.startMillis = startMillis;
+        mediaMillisByOffset.put(offset, 0L);
+        mediaMillis = first.isBuffered() ? first.durationMillis() : 0;
+    }
+
+    long getOffset() {
+        return mediaMillisByOffset.firstKey();
+    }
+
+    void addFrame(PrimaryFrame frame, long arrivalMillis, long arrivalIntervalMillis) {
+        mediaMillisByOffset.put(frame.offset(), mediaMillis + (frame.isBuffered() ? 0 : frame.durationMillis()));
+        mediaMillis += frame.durationMillis();
+        startMillis = Math.min(startMillis, arrivalMillis - mediaMillis);
+        backlog.addFrame(frame.durationMillis(), arrivalIntervalMillis);
+    }
+
+    boolean hasEnded() {
+        return backlog.hasEnded() || mediaMillis > MAX_DURATION_MILLIS || mediaMillisByOffset.size() > MAX_FRAME_COUNT;
+    }
+
+    /** Returns the time of the frame at {@code offset}, which was dated {@code timeMillis} by its arrival. */
+    long correctTime(long offset, long timeMillis) {
+        Long frameMillis = mediaMillisByOffset.get(offset);
+        return frameMillis != null && backlog.hasEnded() && datedStartMillis - startMillis >= MIN_DELAY_MILLIS
+                ? Math.min(timeMillis, Math.max(earliestMillis, startMillis + frameMillis))
+                : timeMillis;
+    }
+}

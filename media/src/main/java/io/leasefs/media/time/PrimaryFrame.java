@@ -1,0 +1,11 @@
+package io.leasefs.media.time;
+
+/**
+ * A frame of the primary stream, or a fragment or cluster with such frames.
+ *
+ * @param tableBytes the length of the program tables at {@code offset}, which may have arrived before the frame
+ * @param durationMillis if {@code isBuffered}, its duration up to any pause in it. Otherwise the step from the previous timestamp.
+ * @param isBuffered its encoder has held it until the next one began
+ */
+public record PrimaryFrame(
+        long offset, long tableBytes, long durationMillis, boolean isBuffered, Continuity continuity) {}

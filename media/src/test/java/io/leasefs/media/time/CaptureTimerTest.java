@@ -1,0 +1,80 @@
+package io.leasefs.media.time;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.api.Test;
+
+/** Frames have 100 bytes and last 40 ms. Each 25th is a key frame, and frame 0 is captured at {@link #START_MILLIS}. */
+class CaptureTimerTest {
+    private static final long START_MILLIS = 1_000_000;
+
+    private final CaptureTimer timer = new CaptureTimer();
+
+    @Test
+    void datesBurstAfterProbeByItsTimestamps() {
+        addFrames(0, 150, index -> Math.max(3000, 40 * index));
+
+        assertThat(listKeyFrameTimes()).containsExactly(0L, 1000L, 2000L, 3000L, 4000L, 5000L);
+    }
+
+    @Test
+    void keepsArrivalTimesOfCopiedFile() {
+        addFrames(0, 400, index -> index / 25);
+
+        assertThat(listKeyFrameTimes()).hasSize(16).allMatch(time -> time >= 0);
+    }
+
+    @Test
+    void keepsMarksThatWriterHasTaken() {
+        addFrames(0, 30, index -> 3000);
+        timer.listMarks(0, 2500);
+        addFrames(30, 101, index -> Math.max(3000, 40 * index));
+
+        assertThat(listKeyFrameTimes()).containsExactly(3000L, 3000L, 3000L, 3000L, 4000L);
+    }
+
+    @Test
+    void datesFramesThatWaitedForReceiverByTheirTimestamps() {
+        addFrames(0, 30, index -> 40 * index);
+        timer.addReceiverStall(3000);
+        addFrames(30, 200, index -> Math.max(6000, 40 * index));
+
+        assertThat(listKeyFrameTimes()).containsExactly(0L, 1000L, 2000L, 3000L, 4000L, 5000L, 6000L, 7000L);
+        assertThat(countDiscontinuities()).isEqualTo(1);
+    }
+
+    @Test
+    void showsPauseOfSourceDuringStallOfReceiver() {
+        addFrames(0, 30, index -> 40 * index);
+        timer.addReceiverStall(3000);
+        addFrames(30, 76, index -> 60_000 + 40 * index);
+
+        assertThat(listKeyFrameTimes()).containsExactly(0L, 1000L, 62_000L, 63_000L);
+        assertThat(countDiscontinuities()).isEqualTo(2);
+    }
+
+    private void addFrames(int firstIndex, int endIndex, IntUnaryOperator arrivalMillis) {
+        for (int index = firstIndex; index < endIndex; index++) {
+            timer.addArrival(100L * index, START_MILLIS + arrivalMillis.applyAsInt(index));
+            timer.startFrame(new PrimaryFrame(100L * index, 0, 40, false, Continuity.CONTINUOUS));
+            if (index % 25 == 0) {
+                timer.markKeyFrame();
+            }
+        }
+    }
+
+    private List<Long> listKeyFrameTimes() {
+        return timer.listMarks(0, Long.MAX_VALUE).stream()
+                .filter(TimeMark::isKeyFrame)
+                .map(mark -> mark.timeMillis() - START_MILLIS)
+                .toList();
+    }
+
+    private long countDiscontinuities() {
+        return timer.listMarks(0, Long.MAX_VALUE).stream()
+                .filter(TimeMark::isDiscontinuity)
+                .count();
+    }
+}
