@@ -79,6 +79,12 @@ final class Backlog implements Journal.Client {
         return extent == null ? 0 : Math.max(0, tail.getEndPosition() - Math.max(writtenPosition, extent.position()));
     }
 
+    /** Returns whether a step would soon have to read the journal's file for its first extent. */
+    boolean isLeavingCache() {
+        JournalExtent extent = tail.findExtentFrom(writtenPosition);
+        return extent != null && journal.isLeavingCache(extent.address());
+    }
+
     CompletableFuture<Void> appendHeader(ReplicaHeader header, boolean mayUseReserve) {
         return journal.appendHeader(replica.serialNumber, header, mayUseReserve).thenAccept(address -> {
             recordRetention();
@@ -231,7 +237,7 @@ final class Backlog implements Journal.Client {
                 ByteBuf buffer = store.allocator.directBuffer(extent.lengthBytes(), extent.lengthBytes());
                 buffers.add(buffer.writerIndex(extent.lengthBytes()));
                 try {
-                    journal.readBytes(buffer.nioBuffer(), extent.address());
+                    journal.readCachedBytes(buffer.nioBuffer(), extent.address());
                 } catch (IOException e) {
                     readError = e;
                     if (!discardsUnreadableBlocks) {

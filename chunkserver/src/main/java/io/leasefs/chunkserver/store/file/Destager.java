@@ -23,7 +23,8 @@ import org.slf4j.LoggerFactory;
  *
  * <ol>
  *   <li>A replica is synced when it retains a record in the older half of its journal, or the journal has failed.
- *   <li>A replica with a whole step of unwritten bytes gets one write, which costs one seek and no sync.
+ *   <li>A replica with a whole step of unwritten bytes gets one write, which costs one seek and no sync. So does one whose bytes
+ *       are about to leave the memory of a journal on the same disk.
  *   <li>A replica is synced after {@link #MAX_AGE}, as far as a tenth of the disk's time suffices. That bounds what a start replays,
  *       and what a lost journal costs.
  * </ol>
@@ -36,6 +37,9 @@ final class Destager {
 
     /** A flush on the same disk may wait for such a write, which takes 20 ms. */
     private static final int LOCAL_STEP_BYTES = 2 << 20;
+
+    /** Thousands of slower feeds would cost more seeks for early writes than the page cache loses. */
+    private static final int MIN_STEP_BYTES = 128 << 10;
 
     /** The weight of a whole step. Shorter ones weigh less, so that a fast disk runs several at once. */
     private static final int STEP_WEIGHT = 8;
@@ -102,7 +106,7 @@ final class Destager {
     }
 
     void handleAppend(Backlog backlog) {
-        if (hasWholeStep(backlog) && dueSteps.add(backlog)) {
+        if (needsStep(backlog) && dueSteps.add(backlog)) {
             scheduleStart();
         }
     }
@@ -114,7 +118,7 @@ final class Destager {
                 .filter(Destager::needsSync)
                 .sorted(Comparator.comparingLong(Backlog::getRetainedAddress))
                 .forEachOrdered(dueSyncs::add);
-        backlogs.stream().filter(Destager::hasWholeStep).forEachOrdered(dueSteps::add);
+        backlogs.stream().filter(Destager::needsStep).forEachOrdered(dueSteps::add);
         if (oldBacklogs.isEmpty()) {
             backlogs.stream()
                     .filter(this::isOld)
@@ -124,8 +128,10 @@ final class Destager {
         scheduleStart();
     }
 
-    private static boolean hasWholeStep(Backlog backlog) {
-        return backlog.getUnwrittenBytes() >= getStepBytes(backlog.journal);
+    private static boolean needsStep(Backlog backlog) {
+        long unwrittenBytes = backlog.getUnwrittenBytes();
+        return unwrittenBytes >= getStepBytes(backlog.journal)
+                || (unwrittenBytes >= MIN_STEP_BYTES && backlog.isLeavingCache());
     }
 
     private static boolean needsSync(Backlog backlog) {
@@ -165,7 +171,7 @@ final class Destager {
         }
         while (runningStepCount < MAX_RUNNING_STEP_COUNT && !dueSteps.isEmpty()) {
             Backlog backlog = dueSteps.removeFirst();
-            if (isReady(backlog) && hasWholeStep(backlog)) {
+            if (isReady(backlog) && needsStep(backlog)) {
                 runningStepCount++;
                 watchJob(backlog, backlog.replica.writeStep(), () -> runningStepCount--);
             }

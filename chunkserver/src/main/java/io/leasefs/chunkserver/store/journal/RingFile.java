@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver.store.journal;
 
+import org.jspecify.annotations.Nullable;
 import io.leasefs.chunkserver.wire.JournalDescriptor;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
@@ -30,6 +31,7 @@ final class RingFile implements Closeable {
     private final String path;
     private final long sizeBytes;
     private final DiskFile file;
+    private final @Nullable RecentBytes recentBytes;
     private long allocatedBytes;
 
     private RingFile(Disk disk, JournalDescriptor descriptor, DiskFile file) {
@@ -37,6 +39,7 @@ final class RingFile implements Closeable {
         this.path = formatPath(descriptor);
         this.sizeBytes = descriptor.getSizeBytes();
         this.file = file;
+        this.recentBytes = descriptor.getIsExternal() ? null : new RecentBytes(sizeBytes);
     }
 
     static String formatPath(JournalDescriptor descriptor) {
@@ -99,6 +102,13 @@ final class RingFile implements Closeable {
         }
     }
 
+    /** Does what {@link #readBytes} does, from memory if possible. */
+    void readCachedBytes(ByteBuffer target, long address) throws IOException {
+        if (recentBytes == null || !recentBytes.tryReadBytes(target, address)) {
+            readBytes(target, address);
+        }
+    }
+
     /** @param keepsHeadroom false for records that may use the headroom of a full disk */
     void writeDurably(long address, List<ByteBuffer> sources, boolean keepsHeadroom) throws IOException {
         long position = address % sizeBytes;
@@ -128,6 +138,9 @@ final class RingFile implements Closeable {
             throw new IOException("sync failed: " + e.getMessage(), e);
         }
         allocatedBytes = Math.max(allocatedBytes, endPosition);
+        if (recentBytes != null) {
+ recentBytes.addBatch(address, sources);
+}
     }
 
     /** Throws if the file was deleted or moved. The open handle would still accept writes that no replay can find. */
