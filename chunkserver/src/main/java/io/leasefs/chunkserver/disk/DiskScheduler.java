@@ -30,6 +30,9 @@ public final class DiskScheduler {
      */
     private static final int FAST_ROUNDS_PER_INCREASE = 8;
 
+    /** Live feeds come first: destaging gets up to this many times as much of a busy disk's time as all other slices. */
+    private static final int DESTAGE_TIME_RATIO = 4;
+
     private static final int READS_PER_BACKGROUND_SLICE = 2;
     private static final int URGENT_READS_PER_COPY_READ = 3;
 
@@ -42,6 +45,11 @@ public final class DiskScheduler {
     private final FlowQueue copyReads = new FlowQueue();
     private final FlowQueue urgentCopyReads = new FlowQueue();
     private final Queue<Runnable> backgroundTasks = new ArrayDeque<>();
+    private final Queue<Runnable> destageTasks = new ArrayDeque<>();
+
+    /** The time that other slices may still take before the next one that destages. */
+    private long destagePauseNanos;
+
     private long lastWriteNanos;
     private int sliceLimit = 1;
     private int fastSliceCount;
@@ -62,7 +70,7 @@ public final class DiskScheduler {
 
     /** Returns {@code disk} with executors that submit to this scheduler. All its reads are one flow. */
     public AttachedDisk attachDisk(Disk disk) {
-        return new AttachedDisk(disk, this::startWrite, getReadExecutor(this), this::submitBackgroundTask);
+        return new AttachedDisk(disk, this::startWrite, getReadExecutor(this), this::submitBackgroundTask, this::submitDestageTask);
     }
 
     /** Returns an executor whose tasks start in order, alternating with those of other values of {@code flow}. */
@@ -123,23 +131,32 @@ public final class DiskScheduler {
         startSlices(false);
     }
 
+    /** Its slice counts as a write, so that it runs alone on a hard disk, and merged reads stay short. */
+    private synchronized void submitDestageTask(Runnable task) {
+        destageTasks.add(task);
+        lastWriteNanos = clock.getAsLong();
+        startSlices(false);
+    }
+
     private void startSlices(boolean hasWriteEnded) {
         int writeShare = runningWriteCount > 0 && !hasWriteEnded && !areWritesHung ? 1 : 0;
         int limit = hasRecentWrites() ? sliceLimit : Math.max(sliceLimit, 2);
         while (runningSliceCount + writeShare < limit && hasQueuedSlice()) {
-            if (!hasQueuedRead()
+            if (!destageTasks.isEmpty() && (destagePauseNanos <= 0 || (!hasQueuedRead() && backgroundTasks.isEmpty()))) {
+                startSlice(device.destageExecutor(), destageTasks.remove(), true);
+            } else if (!hasQueuedRead()
                     || (!backgroundTasks.isEmpty() && consecutiveReadCount >= READS_PER_BACKGROUND_SLICE)) {
                 consecutiveReadCount = 0;
-                startSlice(device.backgroundExecutor(), backgroundTasks.remove());
+                startSlice(device.backgroundExecutor(), backgroundTasks.remove(), false);
             } else {
                 consecutiveReadCount = Math.min(consecutiveReadCount + 1, READS_PER_BACKGROUND_SLICE);
-                startSlice(device.readExecutor(), takeNextRead());
+                startSlice(device.readExecutor(), takeNextRead(), false);
             }
         }
     }
 
     private boolean hasQueuedSlice() {
-        return hasQueuedRead() || !backgroundTasks.isEmpty();
+        return hasQueuedRead() || !backgroundTasks.isEmpty() || !destageTasks.isEmpty();
     }
 
     private boolean hasQueuedRead() {
@@ -161,16 +178,17 @@ public final class DiskScheduler {
         return (isUrgent ? urgentCopyReads : copyReads).takeTask();
     }
 
-    private void startSlice(Executor executor, Runnable task) {
+    private void startSlice(Executor executor, Runnable task, boolean isDestage) {
         runningSliceCount++;
         long startNanos = clock.getAsLong();
         executor.execute(() -> {
             task.run();
-            finishSlice(clock.getAsLong() - startNanos);
+            finishSlice(clock.getAsLong() - startNanos, isDestage);
         });
     }
 
-    private synchronized void finishSlice(long durationNanos) {
+    private synchronized void finishSlice(long durationNanos, boolean isDestage) {
+        destagePauseNanos = isDestage ? durationNanos / DESTAGE_TIME_RATIO : destagePauseNanos - durationNanos;
         runningSliceCount--;
         wasLastSliceSlow = durationNanos > TARGET_SLICE_NANOS;
         if (wasLastSliceSlow) {

@@ -136,7 +136,8 @@ public final class Volume {
                 revocableDisk,
                 pendingOperations.trackTasks(writeExecutor),
                 pendingOperations.trackTasks(scheduledDisk.readExecutor()),
-                pendingOperations.trackTasks(scheduledDisk.backgroundExecutor()));
+                pendingOperations.trackTasks(scheduledDisk.backgroundExecutor()),
+ pendingOperations.trackTasks(scheduledDisk.destageExecutor()));
     }
 
     /** Any thread may call it. */

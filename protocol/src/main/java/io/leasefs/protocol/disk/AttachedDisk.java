@@ -8,9 +8,15 @@ import java.util.concurrent.Executor;
  *
  * @param writeExecutor runs the tasks that a flush or a lease recovery waits for
  * @param readExecutor runs readers' requests
- * @param backgroundExecutor runs seals, deletions, copies and scrubbing
+ * @param backgroundExecutor runs deletions, bulk writes, copies and scrubbing
+ * @param destageExecutor runs the tasks that free space in a journal
  */
-public record AttachedDisk(Disk disk, Executor writeExecutor, Executor readExecutor, Executor backgroundExecutor) {
+public record AttachedDisk(Disk disk, Executor writeExecutor, Executor readExecutor, Executor backgroundExecutor, Executor destageExecutor) {
+    /** Destages on the background executor. */
+    public AttachedDisk(Disk disk, Executor writeExecutor, Executor readExecutor, Executor backgroundExecutor) {
+        this(disk, writeExecutor, readExecutor, backgroundExecutor, backgroundExecutor);
+    }
+
     /** Uses one executor for all tasks. */
     public AttachedDisk(Disk disk, Executor executor) {
         this(disk, executor, executor, executor);

@@ -174,7 +174,7 @@ final class Backlog implements Journal.Client {
                 ? endPosition
                 : Math.max(writtenPosition, extents.getFirst().position());
         int weight = Destager.computeWeight(journal, endPosition - startPosition);
-        Executor executor = store.attachedDisk.backgroundExecutor();
+        Executor executor = store.attachedDisk.destageExecutor();
         return store.destager.bufferPermits.runOperation(weight, () -> {
             var step = new Step(extents, mayDiscardUnreadableBlocks());
             CompletableFuture<Void> read = journal.isExternal() && !extents.isEmpty()

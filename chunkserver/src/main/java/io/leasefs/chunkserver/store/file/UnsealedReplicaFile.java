@@ -376,7 +376,7 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
         CompletableFuture<Void> rename = file.hasName(newName)
                 ? completedFuture(null)
                 : DiskTasks.submitAction(
-                        store.attachedDisk.backgroundExecutor(), store.loop, () -> file.storeName(newName));
+                        store.attachedDisk.destageExecutor(), store.loop, () -> file.storeName(newName));
         return rename.thenCompose(_ ->
                         isUrgent ? store.directorySyncer.syncDirectory() : store.directorySyncer.syncDirectoryLater())
                 .thenRun(() -> durableName = newName);

@@ -50,12 +50,12 @@ final class JournalStateWriter {
 
     /** Writes the present state to the older slot, unless both slots have it. */
     CompletableFuture<Void> updateOneSlot() {
-        return updateSlot(dataDisk.backgroundExecutor());
+        return updateSlot(dataDisk.destageExecutor());
     }
 
     /** @param isUrgent whether writers or the start of the server wait for the result */
     CompletableFuture<Void> updateBothSlots(boolean isUrgent) {
-        Executor executor = isUrgent ? dataDisk.writeExecutor() : dataDisk.backgroundExecutor();
+        Executor executor = isUrgent ? dataDisk.writeExecutor() : dataDisk.destageExecutor();
         CompletableFuture<Void> first = updateSlot(executor);
         return CompletableFuture.allOf(first, updateSlot(executor));
     }
