@@ -103,6 +103,7 @@ class Plan:
     # The order in which files are deleted to keep aged disks 90% full, which is oldest or random. None leaves them empty.
     aging_order: str | None = None
     has_journal_directory: bool = False
+    skips_prefill: bool = False
     # Further settings of the chunk servers.
     chunk_settings: dict[str, str] | None = None
 
@@ -192,6 +193,7 @@ class Plan:
             f"--feeds {self.get_feed_count()} --clients {self.get_feed_count()} --threads {thread_count} --time-series feeds.csv",
             f"--rate-scale {self.rate_scale}",
             f"--generators {len(self.generator_hosts)} --generator-index {index} --writes-per-flush {self.writes_per_flush}",
+            *(["--no-prefill"] if self.skips_prefill else []),
             *(f"--roll-over {period['start_seconds']}s" for period in roll_over_periods),
         )
 

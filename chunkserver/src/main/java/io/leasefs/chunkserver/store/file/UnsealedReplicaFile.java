@@ -44,6 +44,9 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
     /** A writer that has never flushed bypasses the journal with deferred writes of this size. */
     private static final int MIN_BULK_BYTES = 1 << 20;
 
+    /** Exceeds the first flush of the fastest feed. A shorter file costs fewer syncs of a hard disk in the journal. */
+    private static final int MIN_BULK_OFFSET = 16 << 20;
+
     /** A copy is synced at this interval, so that its last sync does not hold the disk. */
     private static final int MAX_UNSYNCED_COPY_BYTES = 8 << 20;
 
@@ -182,7 +185,7 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
         if (current == null) {
             return Long.MAX_VALUE;
         }
-        return isUrgent || hasFlushed()
+        return isUrgent || hasFlushed() || getDurable().getEndOffset() < MIN_BULK_OFFSET
                 ? current.journal.getMaxAppendBytes() / 2
                 : 2 * Destager.getStepBytes(current.journal);
     }
@@ -197,7 +200,7 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
         if (name.kind() == Kind.TEMPORARY) {
             return appendToCopy(position, byteCount, packets);
         }
-        boolean isBulk = !isUrgent && byteCount >= MIN_BULK_BYTES && !hasFlushed() && !statesFlush(packets);
+        boolean isBulk = !isUrgent && byteCount >= MIN_BULK_BYTES && !hasFlushed() && startsLikeBulk(packets);
         // Version 1 has no tags, so only the offset of an earlier packet tells a new packet from one of an earlier
         // pass.
         boolean needsAnchor = position == 0 && getPacketEpoch() == Packets.NO_EPOCH;
@@ -300,10 +303,10 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
         return getDurable().getFlushPoint() > 0 || getAcknowledgedFlushPoint() > 0;
     }
 
-    /** Returns whether the first packet shows that its writer has flushed to an earlier chunk. */
-    private static boolean statesFlush(List<ByteBuffer> packets) {
+    /** Returns whether the first packet is far into a file, and states no flush to an earlier chunk. */
+    private static boolean startsLikeBulk(List<ByteBuffer> packets) {
         ByteBuf bytes = Unpooled.wrappedBuffer(packets.toArray(ByteBuffer[]::new));
-        return Packets.getAcknowledgedFlushPoint(bytes, 0) > 0;
+        return Packets.getStartOffset(bytes, 0) >= MIN_BULK_OFFSET && Packets.getAcknowledgedFlushPoint(bytes, 0) == 0;
     }
 
     private ReplicaFileName createName(ReplicaHeader header) {

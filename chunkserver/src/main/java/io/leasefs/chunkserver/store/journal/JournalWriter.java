@@ -30,6 +30,9 @@ final class JournalWriter {
     /** This share of the journal is kept for fences and releases. */
     private static final int RESERVE_DIVISOR = 16;
 
+    /** Deferred packets leave this share, so that uploads neither block flushes nor make their writers move. */
+    private static final int DEFERRED_RESERVE_DIVISOR = 4;
+
     /** A release waits this long for a batch to join. */
     private static final long MAX_RELEASE_DELAY_NANOS = Duration.ofMillis(250).toNanos();
 
@@ -201,7 +204,7 @@ final class JournalWriter {
         if (urgentRequests.isEmpty()) {
             batch.takeRequests(
                     deferredRequests,
-                    dataLimitBytes,
+ freeBytes - sizeBytes / DEFERRED_RESERVE_DIVISOR,
                     batch.requests.isEmpty() ? 2 * MAX_DEFERRED_BYTES : MAX_DEFERRED_BYTES);
         }
         boolean hasData = batch.requests.size() > controlCount;

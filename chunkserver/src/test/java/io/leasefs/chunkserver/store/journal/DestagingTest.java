@@ -77,13 +77,13 @@ final class DestagingTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void bulkBytesBypassTheJournalUnlessTheWriterHasFlushed(boolean hasFlushed) throws IOException {
-        startStore(true, 128 << 20);
+        startStore(true, 256 << 20);
         UnsealedReplica replica = journal.createReplica(0);
         if (hasFlushed) {
             journal.appendFlush(replica, 1);
         }
         long offset = replica.getDurable().getEndOffset();
-        for (int count = 0; count < 128; count++, offset += Packets.MAX_PAYLOAD_BYTES) {
+        for (int count = 0; count < 640; count++, offset += Packets.MAX_PAYLOAD_BYTES) {
             replica.deferPackets(
                     TestPackets.createPacket(
                             fixture.process.getAllocator(),
@@ -97,7 +97,7 @@ final class DestagingTest {
         fixture.waitUntil(() -> replica.getDurable().getEndOffset() == endOffset);
         journal.appendFlush(replica, 1);
 
-        assertThat(fixture.store.describeJournal().usedBytes() > 1 << 20).isEqualTo(hasFlushed);
+        assertThat(fixture.store.describeJournal().usedBytes() > 20 << 20).isEqualTo(hasFlushed);
         assertThat(verifyRange(journal.restartStore().get(0), 0, endOffset + 1)).isEqualTo(endOffset + 1);
     }
 
