@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver;
 
+import io.leasefs.chunkserver.store.journal.DirectoryMarker;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
@@ -82,6 +83,9 @@ public final class ChunkServerNode implements AutoCloseable {
         for (Path directory : directories) {
             try {
                 createDirectoryDurably(directory.toAbsolutePath());
+                if (directory.equals(config.journalDirectory())) {
+                    DirectoryMarker.createMarker(new LocalDisk(directory));
+                }
             } catch (IOException e) {
                 LOG.error("Cannot create directory {}: {}", directory, e.toString());
             }

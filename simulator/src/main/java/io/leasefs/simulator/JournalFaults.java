@@ -61,6 +61,8 @@ record JournalFaults(
         }
         return () -> {
             disk.setFailed(false);
+            disk.clearTransientFaults();
+            server.formatJournalDisk();
             server.startProcess();
         };
     }

@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver.volume;
 
+import io.leasefs.chunkserver.store.journal.DirectoryMarker;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.store.JournalStatus;
 import io.leasefs.chunkserver.store.journal.JournalDevice;
@@ -28,6 +29,21 @@ public record JournalDirectory(List<AttachedDisk> dataDisks, List<AttachedDisk> 
                 journalDisks.isEmpty() ? null : new JournalDevice(journalDisks.get(dataDisks.indexOf(dataDisk))),
                 totalBytes,
                 dataDisks.size());
+    }
+
+    /** Formats the directory at its first use, when no disk can have a journal on a device that is not mounted. */
+    void formatIfUnused(EventLoop loop, VolumeSet volumes) {
+        if (journalDisks.isEmpty()
+                || volumes.hasOfflineDisk()
+                || volumes.listWorkingVolumes().stream().anyMatch(volume -> !volume.getStore().describeJournal().externalFileNames().isEmpty())) {
+            return;
+        }
+        AttachedDisk device = journalDisks.getFirst();
+        DiskTasks.handleResult(
+                loop,
+                DiskTasks.submitAction(device.readExecutor(), loop, () -> DirectoryMarker.createMarker(device.disk())),
+                _ -> {},
+                error -> LOG.warn("Cannot format journal directory {}: {}", device.disk().getName(), error.toString()));
     }
 
     /**

@@ -400,6 +400,7 @@ public final class VolumeSet {
             startNanos = loop.getNanoTime();
             volumes.stream().filter(Volume::isFailed).forEach(this::handleChange);
             runChecks();
+            stores.journalDirectory().formatIfUnused(loop, this);
             stores.journalDirectory().deleteUnusedJournals(loop, this);
             return CompletableFuture.completedFuture(replicas);
         });

@@ -42,7 +42,7 @@ final class CapacityAlerts {
                             AlertKind.JOURNAL_FAILED,
                             "These disks cannot use their configured journal, so their flushes are slower: "
                                     + joinNames(failedJournalDisks) + ".",
-                            "Mount or replace the device of journal.directory, or free space on it. The server tries again within 5 minutes."));
+                            "Mount the device of journal.directory or free space on it, or replace it and restart the server with `--format`."));
         }
         List<String> fullJournalDisks =
                 listDisks(status, server -> server.getJournal().getFullDisksList());

@@ -1,5 +1,6 @@
 package io.leasefs.testkit.servers;
 
+import io.leasefs.chunkserver.store.journal.DirectoryMarker;
 import io.leasefs.chunkserver.ChunkServer;
 import io.leasefs.chunkserver.ChunkServerConfig;
 import io.leasefs.chunkserver.ChunkServerSettings;
@@ -59,6 +60,7 @@ public final class SimulatedChunkServer extends SimulatedNode {
                 .toList();
         journalDisk = options.hasJournalDisk() ? new SimulatedDisk(scheduler, host.getName() + "-journal") : null;
         formatDisks();
+        formatJournalDisk();
     }
 
     /** Returns the data disks. */
@@ -68,6 +70,17 @@ public final class SimulatedChunkServer extends SimulatedNode {
 
     public @Nullable SimulatedDisk findJournalDisk() {
         return journalDisk;
+    }
+
+    /** Does what {@code --format} does to a working journal disk. Until then a wiped one counts as unmounted. */
+    public void formatJournalDisk() {
+        try {
+            if (journalDisk != null) {
+                DirectoryMarker.createMarker(journalDisk.mountDisk());
+            }
+        } catch (IOException error) {
+            scheduler.writeTrace("cannot format the journal disk of %s: %s", this, error);
+        }
     }
 
     /** Returns the data disks and any journal disk. */

@@ -85,7 +85,10 @@ public final class JournalSet {
     private long retryNanoTime;
     private long retryDelayNanos = MIN_RETRY_DELAY.toNanos();
 
-    /** Not null while I/O errors or an unmounted device hide records. */
+    /** Whether the load found {@code journal.directory} unmounted or failed. No timeout ends that, because the device may return. */
+    private boolean isDeviceOffline;
+
+    /** Not null while I/O errors that do not yet count as bad sectors hide records. */
     private @Nullable Long readErrorNanoTime;
 
     /**
@@ -156,7 +159,7 @@ public final class JournalSet {
 
     /** Returns whether errors that may still end hide records. */
     public boolean isProvisional() {
-        return readErrorNanoTime != null;
+        return isDeviceOffline || readErrorNanoTime != null;
     }
 
     public JournalStatus describeStatus(long backlogBytes) {
@@ -259,7 +262,7 @@ public final class JournalSet {
             recordMissingJournal(descriptor, "journal.directory is not set");
             return completedFuture(null);
         }
-        return DiskTasks.submitTask(device.writeExecutor(), loop, () -> replayJournal(device.disk(), descriptor))
+        return DiskTasks.submitTask(device.writeExecutor(), loop, () -> JournalReplay.replayJournal(device.disk(), descriptor))
                 .thenAccept(replay -> {
                     var journal = new Journal(
                             loop, device, descriptor, replay.ring, replay.endAddress, replay.hasLostRecords, this);
@@ -283,21 +286,13 @@ public final class JournalSet {
                         return failedFuture(cause);
                     }
                     recordMissingJournal(descriptor, cause.toString());
-                    if (!(cause instanceof NoSuchFileException)) {
+                    if (!(cause instanceof NoSuchFileException) && descriptor.getIsExternal()) {
+                        isDeviceOffline = true;
+                    } else if (!(cause instanceof NoSuchFileException)) {
                         readErrorNanoTime = loop.getNanoTime();
                     }
                     return completedFuture(null);
                 });
-    }
-
-    /** Throws {@link NoSuchFileException} only if the device is there. An absent directory is that of an unmounted one. Blocks. */
-    private static JournalReplay replayJournal(Disk disk, JournalDescriptor descriptor) throws IOException {
-        try {
-            disk.listDirectory("");
-        } catch (NoSuchFileException e) {
-            throw new IOException("directory " + disk.getName() + " does not exist", e);
-        }
-        return JournalReplay.replayJournal(disk, descriptor);
     }
 
     private void recordMissingJournal(JournalDescriptor descriptor, String reason) {
@@ -324,7 +319,7 @@ public final class JournalSet {
                     && loop.getNanoTime() - readErrorNanoTime >= ReplicaStore.MAX_ERROR_DURATION.toNanos()) {
                 readErrorNanoTime = null;
             }
-            if (loop.getNanoTime() - startNanoTime >= MAX_UNREADABLE_DURATION.toNanos()) {
+            if (!isDeviceOffline && loop.getNanoTime() - startNanoTime >= MAX_UNREADABLE_DURATION.toNanos()) {
                 unreadableJournals.clear();
                 return;
             }
@@ -350,11 +345,11 @@ public final class JournalSet {
                     replay.ring.close();
                     return !replay.hasReadError;
                 })
-                .exceptionally(_ -> false)
+                .exceptionally(error -> isDeviceOffline && descriptor.getIsExternal() && DiskTasks.unwrapIoException(error) instanceof NoSuchFileException)
                 .thenAccept(isReadable -> {
                     if (isReadable) {
                         reloadListener.accept(
-                                new IOException("journal " + RingFile.formatPath(descriptor) + " is readable again"));
+                                new IOException("the device of journal " + RingFile.formatPath(descriptor) + " is readable again"));
                     }
                 });
     }
@@ -399,6 +394,7 @@ public final class JournalSet {
                 .build();
         createdJournal = descriptor;
         return DiskTasks.submitTask(device.writeExecutor(), loop, () -> RingFile.createFile(device.disk(), descriptor))
+                .whenComplete((_, _) -> createdJournal = null)
                 .thenApply(ring -> {
                     journals.add(new Journal(loop, device, descriptor, ring, 0, false, this));
                     return journals.getLast();

@@ -51,7 +51,9 @@ final class RingFile implements Closeable {
     }
 
     static RingFile createFile(Disk disk, JournalDescriptor descriptor) throws IOException {
-        if (!descriptor.getIsExternal()) {
+        if (descriptor.getIsExternal()) {
+            DirectoryMarker.checkMarker(disk);
+        } else {
             JournalStateFile.checkMounted(disk);
             disk.createDirectory(DIRECTORY);
             disk.syncDirectory("");
@@ -69,6 +71,9 @@ final class RingFile implements Closeable {
 
     /** Opens the file, and makes what reads return durable. The previous process may have ended before a sync, or after a failed one. */
     static RingFile openFile(Disk disk, JournalDescriptor descriptor) throws IOException {
+        if (descriptor.getIsExternal()) {
+            DirectoryMarker.checkMarker(disk);
+        }
         for (int attemptCount = 1; ; attemptCount++) {
             disk.dropCleanPages(formatPath(descriptor));
             var ring = new RingFile(disk, descriptor, disk.openFile(formatPath(descriptor)));

@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver.store.journal;
 
+import java.io.UncheckedIOException;
 import static io.leasefs.chunkserver.store.StoreFixture.createHeader;
 
 import com.google.common.collect.Iterables;
@@ -33,6 +34,7 @@ final class JournalFixture implements StoreFixture.StoreType {
         this.sizeBytes = sizeBytes;
         fixture = new StoreFixture(this, seed, null);
         journalDisk = new SimulatedDisk(fixture.scheduler, "ssd");
+        formatJournalDisk();
         this.isExternal = isExternal;
         fixture.restartStore();
     }
@@ -48,6 +50,14 @@ final class JournalFixture implements StoreFixture.StoreType {
         var store = new FileReplicaStore(loop, allocator, disk, 2, new JournalOptions(device, sizeBytes, 1), _ -> true);
         store.setReloadListener(reloadCauses::add);
         return store;
+    }
+
+    void formatJournalDisk() {
+        try {
+            DirectoryMarker.createMarker(journalDisk.mountDisk());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Returns the device that holds the configured journal. */

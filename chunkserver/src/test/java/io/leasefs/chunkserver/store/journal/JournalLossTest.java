@@ -48,7 +48,10 @@ final class JournalLossTest {
         writeReplicas();
         fixture.host.cutPower();
         switch (loss) {
-            case WIPE -> journal.journalDisk.wipeDisk();
+            case WIPE -> {
+journal.journalDisk.wipeDisk();
+journal.formatJournalDisk();
+}
             case SWAP ->
                 journal.journalDisk.restoreSnapshot(new JournalFixture(2, true, 4 << 20).journalDisk.takeSnapshot());
             case ROLLBACK -> journal.journalDisk.restoreSnapshot(earlySnapshot);
@@ -72,6 +75,23 @@ final class JournalLossTest {
             journal.appendFlush(journal.createReplica(10 + startCount), FLUSH_BYTES);
             fixture.scheduler.runFor(Duration.ofMinutes(3));
         }
+    }
+
+    @Test
+    void emptyMountPointIsOfflineUntilItIsFormatted() {
+        writeReplicas();
+        fixture.host.cutPower();
+        journal.journalDisk.wipeDisk();
+
+        var replica = (UnsealedReplica) journal.restartStore().get(OPEN);
+        fixture.scheduler.runFor(Duration.ofHours(2));
+
+        assertThat(replica.isEndProvisional()).isTrue();
+        assertThat(fixture.store.describeJournal().isDegraded()).isTrue();
+        assertThat(journal.journalDisk.listFileSizes()).isEmpty();
+        journal.formatJournalDisk();
+        fixture.waitUntil(() -> !journal.reloadCauses.isEmpty());
+        assertThat(((UnsealedReplica) journal.restartStore().get(OPEN)).isEndProvisional()).isFalse();
     }
 
     @Test
