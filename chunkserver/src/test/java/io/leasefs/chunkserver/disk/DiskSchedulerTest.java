@@ -48,6 +48,20 @@ final class DiskSchedulerTest {
     }
 
     @Test
+    void destagingGetsFourFifthsOfTheTime() {
+        submitTasks(disk.destageExecutor(), "destage", 3);
+        submitTasks(disk.backgroundExecutor(), "bulk", 5);
+
+        for (int count = 0; count < 2; count++) {
+            finishFirstTask(8 * SEEK_NANOS);
+            finishFirstTask(SEEK_NANOS);
+            finishFirstTask(SEEK_NANOS);
+        }
+
+        assertThat(finishedNames).containsExactly("destage", "bulk", "bulk", "destage", "bulk", "bulk");
+    }
+
+    @Test
     void rotatesAmongReadersAndGivesEveryThirdSliceToBackgroundWork() {
         submitTasks(scheduler.getReadExecutor("export"), "export", 4);
         submitTasks(scheduler.getReadExecutor("player"), "player", 1);

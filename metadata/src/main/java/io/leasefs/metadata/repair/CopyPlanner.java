@@ -77,6 +77,10 @@ final class CopyPlanner {
         int level = needsOtherDomain
                 ? RepairQueue.SINGLE_DOMAIN_LEVEL
                 : Math.min(holders.size() + drainingCount, Protocols.REPLICA_COUNT - 1);
+        if (level == 0 && !chunk.expectedReplicas.isEmpty()) {
+            // A replica whose seal waits for disk space still serves its bytes, so the chunk is not missing.
+            level = 1;
+        }
         if (level == Protocols.REPLICA_COUNT - 1 && chunk.hasLaggingReplica()) {
             level = RepairQueue.RECOVERED_LEVEL;
         }
