@@ -4,7 +4,7 @@
 // HARD_DISK_DIRECTORY is the absolute path of that directory. HARD_DISK_CONTROL names a file of one byte, which
 // multiplies the seek time and may change at any moment. While the byte is 0, the disk hangs.
 // A direct write of a replica's file is served at once, with a seek unless it continues the previous request. Other writes are charged at the next sync.
-// HARD_DISK_OVERWRITE_SEEKS, if set, is the number of seeks in the sync of a journal that has not grown.
+// HARD_DISK_OVERWRITE_SEEKS, if set, is the number of seeks in the sync of a journal, which is overwritten after its first pass.
 // JOURNAL_DISK_DIRECTORY, if set, is the directory of an SSD with a queue of its own, on which a sync costs 0.5 ms.
 // JOURNAL_DISK_BYTES_PER_MICRO is the rate of its reads and writes together, by default 500.
 // HARD_DISK_COUNTER, if set, names a file with a native 64-bit integer, to which the size of each write is added.
@@ -34,7 +34,7 @@ enum file_kind { UNMODELLED, ON_JOURNAL_DISK, LOCAL_JOURNAL, LOG_SEGMENT, OTHER_
 
 static const char *directory, *journal_directory;
 static long overwrite_seek_count = SEEKS_PER_SYNC, journal_bytes_per_micro = 500;
-static atomic_long journal_queue_end_nanos, journal_dirty_bytes, synced_journal_size, sequential_position = -1;
+static atomic_long journal_queue_end_nanos, journal_dirty_bytes, sequential_position = -1;
 static const volatile unsigned char *seek_factor;
 static atomic_long queue_end_nanos, dirty_bytes, *written_bytes;
 
@@ -69,11 +69,18 @@ static enum file_kind classify_file(int file) {
     return strstr(target, ".journal") ? LOCAL_JOURNAL : strstr(target, ".segment") ? LOG_SEGMENT : OTHER_FILE;
 }
 
-// Appends a request to a queue, and sleeps until the device has served it.
-static void wait_in_queue(atomic_long *queue_end, long service_nanos) {
+// A request arrives when its call starts, so the time that the real file system takes is not added to the modelled one.
+static _Thread_local long arrival_nanos;
+
+static void record_arrival(void) {
     struct timespec now;
     clock_gettime(CLOCK_MONOTONIC, &now);
-    long arrival_nanos = now.tv_sec * SECOND_NANOS + now.tv_nsec, previous_nanos = *queue_end, end_nanos;
+    arrival_nanos = now.tv_sec * SECOND_NANOS + now.tv_nsec;
+}
+
+// Appends a request to a queue, and sleeps until the device has served it.
+static void wait_in_queue(atomic_long *queue_end, long service_nanos) {
+    long previous_nanos = *queue_end, end_nanos;
     do {
         end_nanos = (previous_nanos > arrival_nanos ? previous_nanos : arrival_nanos) + service_nanos;
     } while (!atomic_compare_exchange_weak(queue_end, &previous_nanos, end_nanos));
@@ -84,7 +91,10 @@ static void wait_in_queue(atomic_long *queue_end, long service_nanos) {
 // `end_position` identifies where a direct write leaves the head, and is -1 for any other request.
 static void serve_request(long seek_count, long byte_count, long end_position) {
     long factor;
-    while ((factor = *seek_factor) == 0) usleep(5000);
+    while ((factor = *seek_factor) == 0) {
+        usleep(5000);
+        record_arrival();
+    }
     if (atomic_exchange(&sequential_position, end_position) == end_position - byte_count && end_position >= 0) seek_count = 0;
     wait_in_queue(&queue_end_nanos, seek_count * factor * SEEK_NANOS + byte_count * 1000 / BYTES_PER_MICRO);
 }
@@ -120,9 +130,7 @@ static void charge_sync(int file, enum file_kind kind, long unused_count, long u
         serve_journal_request(JOURNAL_DISK_SYNC_NANOS, atomic_exchange(&journal_dirty_bytes, 0));
         return;
     }
-    struct stat status;
-    bool is_overwrite = kind == LOCAL_JOURNAL && !fstat(file, &status) && atomic_exchange(&synced_journal_size, status.st_size) == status.st_size;
-    serve_request(is_overwrite ? overwrite_seek_count : SEEKS_PER_SYNC, atomic_exchange(&dirty_bytes, 0), -1);
+    serve_request(kind == LOCAL_JOURNAL ? overwrite_seek_count : SEEKS_PER_SYNC, atomic_exchange(&dirty_bytes, 0), -1);
 }
 
 // Defines NAME to call the C library's function, and then CHARGE with its result if it succeeded on a modelled device.
@@ -130,6 +138,7 @@ static void charge_sync(int file, enum file_kind kind, long unused_count, long u
     type name parameters {                                                      \
         static type(*original) parameters;                                      \
         if (!original) original = dlsym(RTLD_NEXT, #name);                      \
+        record_arrival();                                                       \
         type result = original arguments;                                       \
         enum file_kind kind = result >= 0 ? classify_file(file) : UNMODELLED;   \
         if (kind != UNMODELLED) charge(file, kind, result, position);           \

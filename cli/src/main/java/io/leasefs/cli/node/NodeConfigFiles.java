@@ -122,7 +122,7 @@ public final class NodeConfigFiles {
                             + " so that no flush waits for a hard disk. Without it each disk holds its own"),
             new Setting(
                     JOURNAL_SIZE,
-                    "per disk `4GiB` in `journal.directory`, and `1GiB` without",
+                    "per disk `16GiB` in `journal.directory`, and `1GiB` without",
                     "the size of the journals of all disks together. The default takes at most half of the SSD, or 2% of a"
                             + " data disk. See [sizing](../guides/sizing.md#the-journal)"),
             Setting.createDuration(

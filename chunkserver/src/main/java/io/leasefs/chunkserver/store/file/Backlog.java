@@ -180,14 +180,12 @@ final class Backlog implements Journal.Client {
             CompletableFuture<Void> read = journal.isExternal() && !extents.isEmpty()
                     ? DiskTasks.submitAction(journal.getReadExecutor(), store.loop, step::readExtents)
                     : completedFuture(null);
-            return read.thenCompose(_ -> store.destager.writePermits.runOperation(
-                            weight,
-                            () -> DiskTasks.submitAction(executor, store.loop, () -> {
+            return read.thenCompose(_ -> DiskTasks.submitAction(executor, store.loop, () -> {
                                 step.readExtents();
                                 replica.createFile();
                                 step.writeExtents(startPosition, endPosition);
                                 lastAction.run();
-                            })))
+                            }))
                     .whenComplete((_, error) -> finishStep(step, endPosition, error));
         });
     }

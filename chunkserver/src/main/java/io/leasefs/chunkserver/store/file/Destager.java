@@ -44,10 +44,10 @@ final class Destager {
     /** The weight of a whole step. Shorter ones weigh less, so that a fast disk runs several at once. */
     private static final int STEP_WEIGHT = 8;
 
-    /** Most running syncs wait for the same sync of the directory. */
-    private static final int MAX_RUNNING_SYNC_COUNT = 64;
+    /** Enough share one sync of the directory, and a seal waits behind them for at most a second. */
+    private static final int MAX_RUNNING_SYNC_COUNT = 16;
 
-    private static final int MAX_RUNNING_STEP_COUNT = 2;
+    private static final int MAX_RUNNING_STEP_COUNT = 3;
     private static final Duration MAX_AGE = Duration.ofMinutes(2);
     private static final int AGE_PAUSE_FACTOR = 9;
     private static final Duration MAX_AGE_PAUSE = Duration.ofSeconds(5);
@@ -56,10 +56,8 @@ final class Destager {
 
     private record Retry(long nanoTime, long delayNanos) {}
 
-    /** Bounds the memory of steps, and lets the next one read the journal while one writes. */
-    final AsyncSemaphore bufferPermits = new AsyncSemaphore(2 * STEP_WEIGHT);
-
-    final AsyncSemaphore writePermits = new AsyncSemaphore(STEP_WEIGHT);
+    /** Bounds the memory of steps, and lets one read the journal while one writes and one waits in the disk's scheduler. */
+    final AsyncSemaphore bufferPermits = new AsyncSemaphore(3 * STEP_WEIGHT);
 
     private final EventLoop loop;
     private final Runnable releaseListener;

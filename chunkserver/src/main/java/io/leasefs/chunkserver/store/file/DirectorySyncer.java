@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver.store.file;
 
+import java.util.concurrent.Executor;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.protocol.disk.AttachedDisk;
 import io.leasefs.protocol.disk.ResourceLimitException;
@@ -22,7 +23,7 @@ final class DirectorySyncer {
     private final AttachedDisk attachedDisk;
     private List<CompletableFuture<Void>> pendingRequests = new ArrayList<>();
     private boolean isSyncing;
-    private boolean hasDueRequest;
+    private boolean hasUrgentRequest;
     private EventLoop.@Nullable Timer delayTimer;
     private long nextDelayedNanoTime;
 
@@ -50,7 +51,7 @@ final class DirectorySyncer {
 
     /** Ends the wait of the present requests. */
     void expediteRequests() {
-        hasDueRequest = !pendingRequests.isEmpty();
+        hasUrgentRequest = !pendingRequests.isEmpty();
         startSync();
     }
 
@@ -63,18 +64,19 @@ final class DirectorySyncer {
             delayTimer = null;
         }
         long startNanos = loop.getNanoTime();
-        if (!hasDueRequest && nextDelayedNanoTime - startNanos > 0) {
-            delayTimer = loop.schedule(nextDelayedNanoTime - startNanos, this::expediteRequests);
+        if (!hasUrgentRequest && nextDelayedNanoTime - startNanos > 0) {
+            delayTimer = loop.schedule(nextDelayedNanoTime - startNanos, this::startSync);
             return;
         }
         isSyncing = true;
-        hasDueRequest = false;
+        Executor executor = hasUrgentRequest ? attachedDisk.writeExecutor() : attachedDisk.destageExecutor();
+        hasUrgentRequest = false;
         List<CompletableFuture<Void>> requests = pendingRequests;
         pendingRequests = new ArrayList<>();
         DiskTasks.handleResult(
                 loop,
                 DiskTasks.submitWithResourceRetries(
-                        attachedDisk.writeExecutor(),
+                        executor,
                         loop,
                         () -> attachedDisk.disk().syncDirectory(ReplicaFileName.DIRECTORY)),
                 _ -> {

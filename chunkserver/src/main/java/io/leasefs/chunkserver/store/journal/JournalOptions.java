@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param totalBytes {@code journal.size}, which the server's disks share equally, or 0 for the default
  */
 public record JournalOptions(@Nullable JournalDevice device, long totalBytes, int diskCount) {
-    /** Lets a disk with 28 feeds sync each file about every 25 s. */
-    private static final long DEFAULT_EXTERNAL_BYTES = 4L << 30;
+    /** Lets a disk with 28 feeds sync most files only at their seal. */
+    private static final long DEFAULT_EXTERNAL_BYTES = 16L << 30;
 
     /** A start reads up to half of it, which takes a hard disk 3.5 s. */
     private static final long DEFAULT_LOCAL_BYTES = 1L << 30;
