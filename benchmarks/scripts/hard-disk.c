@@ -5,6 +5,7 @@
 // multiplies the seek time and may change at any moment. While the byte is 0, the disk hangs.
 // A direct write of a replica's file is served at once, with a seek unless it continues the previous request. Other writes are charged at the next sync.
 // HARD_DISK_OVERWRITE_SEEKS, if set, is the number of seeks in the sync of a journal, which is overwritten after its first pass.
+// HARD_DISK_CACHES_JOURNAL, if set, makes the reads of a journal on the hard disk free, as the page cache does for bytes that were just written.
 // JOURNAL_DISK_DIRECTORY, if set, is the directory of an SSD with a queue of its own, on which a sync costs 0.5 ms.
 // JOURNAL_DISK_BYTES_PER_MICRO is the rate of its reads and writes together, by default 500.
 // HARD_DISK_COUNTER, if set, names a file with a native 64-bit integer, to which the size of each write is added.
@@ -33,6 +34,7 @@ enum { JOURNAL_DISK_SYNC_NANOS = 500000 };
 enum file_kind { UNMODELLED, ON_JOURNAL_DISK, LOCAL_JOURNAL, LOG_SEGMENT, OTHER_FILE };
 
 static const char *directory, *journal_directory;
+static bool caches_journal;
 static long overwrite_seek_count = SEEKS_PER_SYNC, journal_bytes_per_micro = 500;
 static atomic_long journal_queue_end_nanos, journal_dirty_bytes, sequential_position = -1;
 static const volatile unsigned char *seek_factor;
@@ -47,6 +49,7 @@ __attribute__((constructor)) static void attach_disk(void) {
     if (seek_factor == MAP_FAILED) err(2, "%s", control_path);
     close(control);
     journal_directory = getenv("JOURNAL_DISK_DIRECTORY");
+    caches_journal = getenv("HARD_DISK_CACHES_JOURNAL");
     if (getenv("HARD_DISK_OVERWRITE_SEEKS")) overwrite_seek_count = atol(getenv("HARD_DISK_OVERWRITE_SEEKS"));
     if (getenv("JOURNAL_DISK_BYTES_PER_MICRO")) journal_bytes_per_micro = atol(getenv("JOURNAL_DISK_BYTES_PER_MICRO"));
     const char *counter_path = getenv("HARD_DISK_COUNTER");
@@ -106,7 +109,7 @@ static void serve_journal_request(long fixed_nanos, long byte_count) {
 static void charge_read(int file, enum file_kind kind, long byte_count, long position) {
     if (kind == ON_JOURNAL_DISK) {
         serve_journal_request(0, byte_count);
-    } else {
+    } else if (kind != LOCAL_JOURNAL || !caches_journal) {
         serve_request(1, byte_count, -1);
     }
 }

@@ -1,6 +1,5 @@
 package io.leasefs.chunkserver;
 
-import io.leasefs.chunkserver.store.journal.DirectoryMarker;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
@@ -10,6 +9,7 @@ import io.leasefs.chunkserver.disk.DirectoryLock;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.disk.LocalDisk;
 import io.leasefs.chunkserver.report.ReportService;
+import io.leasefs.chunkserver.store.journal.DirectoryMarker;
 import io.leasefs.chunkserver.volume.DirectoryProbe;
 import io.leasefs.chunkserver.volume.NoUsableDiskException;
 import io.leasefs.chunkserver.volume.StorageFormatter;

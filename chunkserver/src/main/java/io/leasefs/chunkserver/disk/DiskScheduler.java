@@ -70,7 +70,8 @@ public final class DiskScheduler {
 
     /** Returns {@code disk} with executors that submit to this scheduler. All its reads are one flow. */
     public AttachedDisk attachDisk(Disk disk) {
-        return new AttachedDisk(disk, this::startWrite, getReadExecutor(this), this::submitBackgroundTask, this::submitDestageTask);
+        return new AttachedDisk(
+                disk, this::startWrite, getReadExecutor(this), this::submitBackgroundTask, this::submitDestageTask);
     }
 
     /** Returns an executor whose tasks start in order, alternating with those of other values of {@code flow}. */
@@ -142,7 +143,8 @@ public final class DiskScheduler {
         int writeShare = runningWriteCount > 0 && !hasWriteEnded && !areWritesHung ? 1 : 0;
         int limit = hasRecentWrites() ? sliceLimit : Math.max(sliceLimit, 2);
         while (runningSliceCount + writeShare < limit && hasQueuedSlice()) {
-            if (!destageTasks.isEmpty() && (destagePauseNanos <= 0 || (!hasQueuedRead() && backgroundTasks.isEmpty()))) {
+            if (!destageTasks.isEmpty()
+                    && (destagePauseNanos <= 0 || (!hasQueuedRead() && backgroundTasks.isEmpty()))) {
                 startSlice(device.destageExecutor(), destageTasks.remove(), true);
             } else if (!hasQueuedRead()
                     || (!backgroundTasks.isEmpty() && consecutiveReadCount >= READS_PER_BACKGROUND_SLICE)) {

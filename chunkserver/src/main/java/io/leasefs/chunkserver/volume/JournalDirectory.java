@@ -1,8 +1,8 @@
 package io.leasefs.chunkserver.volume;
 
-import io.leasefs.chunkserver.store.journal.DirectoryMarker;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.store.JournalStatus;
+import io.leasefs.chunkserver.store.journal.DirectoryMarker;
 import io.leasefs.chunkserver.store.journal.JournalDevice;
 import io.leasefs.chunkserver.store.journal.JournalOptions;
 import io.leasefs.chunkserver.store.journal.JournalSet;
@@ -35,7 +35,11 @@ public record JournalDirectory(List<AttachedDisk> dataDisks, List<AttachedDisk> 
     void formatIfUnused(EventLoop loop, VolumeSet volumes) {
         if (journalDisks.isEmpty()
                 || volumes.hasOfflineDisk()
-                || volumes.listWorkingVolumes().stream().anyMatch(volume -> !volume.getStore().describeJournal().externalFileNames().isEmpty())) {
+                || volumes.listWorkingVolumes().stream()
+                        .anyMatch(volume -> !volume.getStore()
+                                .describeJournal()
+                                .externalFileNames()
+                                .isEmpty())) {
             return;
         }
         AttachedDisk device = journalDisks.getFirst();
@@ -43,7 +47,8 @@ public record JournalDirectory(List<AttachedDisk> dataDisks, List<AttachedDisk> 
                 loop,
                 DiskTasks.submitAction(device.readExecutor(), loop, () -> DirectoryMarker.createMarker(device.disk())),
                 _ -> {},
-                error -> LOG.warn("Cannot format journal directory {}: {}", device.disk().getName(), error.toString()));
+                error -> LOG.warn(
+                        "Cannot format journal directory {}: {}", device.disk().getName(), error.toString()));
     }
 
     /**

@@ -137,7 +137,7 @@ public final class Volume {
                 pendingOperations.trackTasks(writeExecutor),
                 pendingOperations.trackTasks(scheduledDisk.readExecutor()),
                 pendingOperations.trackTasks(scheduledDisk.backgroundExecutor()),
- pendingOperations.trackTasks(scheduledDisk.destageExecutor()));
+                pendingOperations.trackTasks(scheduledDisk.destageExecutor()));
     }
 
     /** Any thread may call it. */

@@ -11,7 +11,12 @@ import java.util.concurrent.Executor;
  * @param backgroundExecutor runs deletions, bulk writes, copies and scrubbing
  * @param destageExecutor runs the tasks that free space in a journal
  */
-public record AttachedDisk(Disk disk, Executor writeExecutor, Executor readExecutor, Executor backgroundExecutor, Executor destageExecutor) {
+public record AttachedDisk(
+        Disk disk,
+        Executor writeExecutor,
+        Executor readExecutor,
+        Executor backgroundExecutor,
+        Executor destageExecutor) {
     /** Destages on the background executor. */
     public AttachedDisk(Disk disk, Executor writeExecutor, Executor readExecutor, Executor backgroundExecutor) {
         this(disk, writeExecutor, readExecutor, backgroundExecutor, backgroundExecutor);

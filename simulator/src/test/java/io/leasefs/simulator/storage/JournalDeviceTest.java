@@ -2,13 +2,13 @@ package io.leasefs.simulator.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leasefs.client.simulation.SimulatedClient;
+import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.protocol.wire.Alert;
 import io.leasefs.testkit.SimulatedDisk;
+import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.servers.ClusterOptions;
 import io.leasefs.testkit.servers.SimulatedChunkServer;
-import io.leasefs.testkit.servers.SimulatedClient;
-import io.leasefs.testkit.servers.SimulatedCluster;
-import io.leasefs.testkit.servers.SimulatedNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -46,7 +46,8 @@ final class JournalDeviceTest {
         List<SimulatedDisk> rolledBackDisks = servers.subList(1, 3).stream()
                 .flatMap(server -> server.listDevices().stream())
                 .toList();
-        List<SimulatedDisk.Snapshot> snapshots = rolledBackDisks.stream().map(SimulatedDisk::takeSnapshot).toList();
+        List<SimulatedDisk.Snapshot> snapshots =
+                rolledBackDisks.stream().map(SimulatedDisk::takeSnapshot).toList();
         writer.writeAndFlush(expectedBytes);
         recorder.cutPower();
         cluster.getServers().forEach(SimulatedNode::cutPower);

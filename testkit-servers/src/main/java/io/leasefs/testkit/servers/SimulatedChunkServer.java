@@ -1,10 +1,10 @@
 package io.leasefs.testkit.servers;
 
-import io.leasefs.chunkserver.store.journal.DirectoryMarker;
 import io.leasefs.chunkserver.ChunkServer;
 import io.leasefs.chunkserver.ChunkServerConfig;
 import io.leasefs.chunkserver.ChunkServerSettings;
 import io.leasefs.chunkserver.replica.DiscardListener;
+import io.leasefs.chunkserver.store.journal.DirectoryMarker;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.FailureDomain;
 import io.leasefs.protocol.report.SliceReader;

@@ -181,11 +181,11 @@ final class Backlog implements Journal.Client {
                     ? DiskTasks.submitAction(journal.getReadExecutor(), store.loop, step::readExtents)
                     : completedFuture(null);
             return read.thenCompose(_ -> DiskTasks.submitAction(executor, store.loop, () -> {
-                                step.readExtents();
-                                replica.createFile();
-                                step.writeExtents(startPosition, endPosition);
-                                lastAction.run();
-                            }))
+                        step.readExtents();
+                        replica.createFile();
+                        step.writeExtents(startPosition, endPosition);
+                        lastAction.run();
+                    }))
                     .whenComplete((_, error) -> finishStep(step, endPosition, error));
         });
     }

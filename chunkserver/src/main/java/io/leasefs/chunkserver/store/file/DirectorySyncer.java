@@ -1,6 +1,5 @@
 package io.leasefs.chunkserver.store.file;
 
-import java.util.concurrent.Executor;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.protocol.disk.AttachedDisk;
 import io.leasefs.protocol.disk.ResourceLimitException;
@@ -10,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Group commit for the replica directory: requests that arrive during a sync share the next one. */
@@ -76,9 +76,7 @@ final class DirectorySyncer {
         DiskTasks.handleResult(
                 loop,
                 DiskTasks.submitWithResourceRetries(
-                        executor,
-                        loop,
-                        () -> attachedDisk.disk().syncDirectory(ReplicaFileName.DIRECTORY)),
+                        executor, loop, () -> attachedDisk.disk().syncDirectory(ReplicaFileName.DIRECTORY)),
                 _ -> {
                     isSyncing = false;
                     long nowNanos = loop.getNanoTime();

@@ -27,7 +27,9 @@ public final class DirectoryMarker {
             disk.openFile(PATH).close();
         } catch (NoSuchFileException e) {
             throw new IOException(
-                    "journal directory %s is not formatted. Mount its device, or start with --format if that is new".formatted(disk.getName()), e);
+                    "journal directory %s is not formatted. Mount its device, or start with --format if that is new"
+                            .formatted(disk.getName()),
+                    e);
         }
     }
 }

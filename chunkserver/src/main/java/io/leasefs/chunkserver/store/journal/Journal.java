@@ -137,7 +137,9 @@ public final class Journal {
     /** Returns whether {@code address} is in the oldest quarter of that copy. */
     public boolean isLeavingCache(long address) {
         long ageBytes = getEndAddress() - address;
-        return !isExternal() && ageBytes > RecentBytes.MAX_CAPACITY_BYTES / 4 * 3 && ageBytes < RecentBytes.MAX_CAPACITY_BYTES;
+        return !isExternal()
+                && ageBytes > RecentBytes.MAX_CAPACITY_BYTES / 4 * 3
+                && ageBytes < RecentBytes.MAX_CAPACITY_BYTES;
     }
 
     public void addClient(Client client) {

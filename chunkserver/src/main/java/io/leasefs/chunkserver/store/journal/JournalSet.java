@@ -262,7 +262,8 @@ public final class JournalSet {
             recordMissingJournal(descriptor, "journal.directory is not set");
             return completedFuture(null);
         }
-        return DiskTasks.submitTask(device.writeExecutor(), loop, () -> JournalReplay.replayJournal(device.disk(), descriptor))
+        return DiskTasks.submitTask(
+                        device.writeExecutor(), loop, () -> JournalReplay.replayJournal(device.disk(), descriptor))
                 .thenAccept(replay -> {
                     var journal = new Journal(
                             loop, device, descriptor, replay.ring, replay.endAddress, replay.hasLostRecords, this);
@@ -345,11 +346,13 @@ public final class JournalSet {
                     replay.ring.close();
                     return !replay.hasReadError;
                 })
-                .exceptionally(error -> isDeviceOffline && descriptor.getIsExternal() && DiskTasks.unwrapIoException(error) instanceof NoSuchFileException)
+                .exceptionally(error -> isDeviceOffline
+                        && descriptor.getIsExternal()
+                        && DiskTasks.unwrapIoException(error) instanceof NoSuchFileException)
                 .thenAccept(isReadable -> {
                     if (isReadable) {
-                        reloadListener.accept(
-                                new IOException("the device of journal " + RingFile.formatPath(descriptor) + " is readable again"));
+                        reloadListener.accept(new IOException(
+                                "the device of journal " + RingFile.formatPath(descriptor) + " is readable again"));
                     }
                 });
     }

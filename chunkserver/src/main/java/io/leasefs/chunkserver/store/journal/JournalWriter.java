@@ -204,7 +204,7 @@ final class JournalWriter {
         if (urgentRequests.isEmpty()) {
             batch.takeRequests(
                     deferredRequests,
- freeBytes - sizeBytes / DEFERRED_RESERVE_DIVISOR,
+                    freeBytes - sizeBytes / DEFERRED_RESERVE_DIVISOR,
                     batch.requests.isEmpty() ? 2 * MAX_DEFERRED_BYTES : MAX_DEFERRED_BYTES);
         }
         boolean hasData = batch.requests.size() > controlCount;

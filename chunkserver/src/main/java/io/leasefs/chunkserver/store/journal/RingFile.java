@@ -1,6 +1,5 @@
 package io.leasefs.chunkserver.store.journal;
 
-import org.jspecify.annotations.Nullable;
 import io.leasefs.chunkserver.wire.JournalDescriptor;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
@@ -10,6 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The file of one journal, addressed modulo its size. It grows during its first pass, and is then only overwritten, so that a sync
@@ -144,8 +144,8 @@ final class RingFile implements Closeable {
         }
         allocatedBytes = Math.max(allocatedBytes, endPosition);
         if (recentBytes != null) {
- recentBytes.addBatch(address, sources);
-}
+            recentBytes.addBatch(address, sources);
+        }
     }
 
     /** Throws if the file was deleted or moved. The open handle would still accept writes that no replay can find. */

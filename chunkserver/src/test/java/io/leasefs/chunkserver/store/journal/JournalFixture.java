@@ -1,6 +1,5 @@
 package io.leasefs.chunkserver.store.journal;
 
-import java.io.UncheckedIOException;
 import static io.leasefs.chunkserver.store.StoreFixture.createHeader;
 
 import com.google.common.collect.Iterables;
@@ -15,6 +14,7 @@ import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.testkit.SimulatedDisk;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

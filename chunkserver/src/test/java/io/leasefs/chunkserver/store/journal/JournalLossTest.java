@@ -49,9 +49,9 @@ final class JournalLossTest {
         fixture.host.cutPower();
         switch (loss) {
             case WIPE -> {
-journal.journalDisk.wipeDisk();
-journal.formatJournalDisk();
-}
+                journal.journalDisk.wipeDisk();
+                journal.formatJournalDisk();
+            }
             case SWAP ->
                 journal.journalDisk.restoreSnapshot(new JournalFixture(2, true, 4 << 20).journalDisk.takeSnapshot());
             case ROLLBACK -> journal.journalDisk.restoreSnapshot(earlySnapshot);
@@ -91,7 +91,8 @@ journal.formatJournalDisk();
         assertThat(journal.journalDisk.listFileSizes()).isEmpty();
         journal.formatJournalDisk();
         fixture.waitUntil(() -> !journal.reloadCauses.isEmpty());
-        assertThat(((UnsealedReplica) journal.restartStore().get(OPEN)).isEndProvisional()).isFalse();
+        assertThat(((UnsealedReplica) journal.restartStore().get(OPEN)).isEndProvisional())
+                .isFalse();
     }
 
     @Test
