@@ -65,6 +65,9 @@ final class LocalCommand extends HistoryCommand {
             description = "Mount a tmpfs of this size for each chunk server.")
     Long diskSizeBytes = 0L;
 
+    @Option(names = "--journal-devices", description = "Keep each chunk server's journal outside its data directory.")
+    boolean hasJournalDevices;
+
     @Option(names = "--max-fault-duration", paramLabel = "TIME", description = "Default: 8s.")
     Duration maxFaultDuration = Duration.ofSeconds(8);
 
@@ -125,6 +128,9 @@ final class LocalCommand extends HistoryCommand {
     }
 
     private void testCluster(ProxiedCluster cluster) throws IOException, InterruptedException {
+        if (hasJournalDevices) {
+            cluster.addJournalDevices();
+        }
         if (diskSizeBytes > 0) {
             cluster.limitDiskSize(diskSizeBytes);
         }

@@ -45,7 +45,7 @@ class BlackBoxFaultTest {
         runFaultTest(
                 0,
                 "local --seed 4 --clients 3 --duration 1s --max-fault-duration 3s --restore --zone-size 2 --faults"
-                        + " kill-chunk-servers,isolate-zone");
+                        + " kill-chunk-servers,isolate-zone,wipe-journal --journal-devices");
 
         assertThat(runFaultTest(0, "corrupt"))
                 .containsPattern("FAILED_OUTAGE_READ detected.*=")

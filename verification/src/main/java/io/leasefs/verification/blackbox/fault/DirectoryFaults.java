@@ -32,6 +32,14 @@ final class DirectoryFaults {
         MoreFiles.deleteRecursively(getCopyPath(node), RecursiveDeleteOption.ALLOW_INSECURE);
     }
 
+    static void swapDirectories(Path first, Path second) throws IOException, InterruptedException {
+        // Unlike Files.move, mv also moves a directory with its files to another file system.
+        String temporary = first + ".swapped";
+        Programs.runProgram("mv", first.toString(), temporary);
+        Programs.runProgram("mv", second.toString(), first.toString());
+        Programs.runProgram("mv", temporary, second.toString());
+    }
+
     private static Path getCopyPath(LocalNode node) {
         return node.getDataDirectory().resolveSibling(node.getName() + ".copy");
     }

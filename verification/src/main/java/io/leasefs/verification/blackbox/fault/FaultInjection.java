@@ -6,6 +6,7 @@ import io.leasefs.cli.common.Deadline;
 import io.leasefs.protocol.wire.StorageStatus;
 import io.leasefs.verification.blackbox.fault.LinkProxy.Link;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -90,6 +91,7 @@ final class FaultInjection {
                         shuffleNodes(cluster.getChunkServers()).getFirst());
             case FLAP_CHUNK_SERVERS -> flapChunkServers();
             case FILL_DISKS -> fillDisks();
+            case WIPE_JOURNAL, ROLL_BACK_JOURNAL, SWAP_JOURNALS -> damageJournals(type);
             case ISOLATE_ZONE, KILL_ZONE, DESTROY_ZONE -> failZone(type);
         }
         log.accept("undone");
@@ -133,7 +135,7 @@ final class FaultInjection {
         Thread.sleep(duration.dividedBy(2));
         log.accept("killing the others, and replacing the data directory of " + damaged);
         LocalCluster.killNodes(servers);
-        replaceDataDirectory(damaged, isRollBack);
+        replaceDirectory(damaged, damaged.getDataDirectory(), isRollBack);
         List<LocalNode> forgetfulMajority = servers.subList(0, servers.size() / 2 + 1);
         cluster.startNodes(forgetfulMajority);
         Thread.sleep(duration.dividedBy(2).plusSeconds(1));
@@ -152,8 +154,39 @@ final class FaultInjection {
         }
         log.accept("killing " + damaged + " and replacing its data directory");
         damaged.kill();
-        replaceDataDirectory(damaged, isRollBack);
+        replaceDirectory(damaged, damaged.getDataDirectory(), isRollBack);
         cluster.startNode(damaged);
+    }
+
+    /** Damages the journals of one or two servers. The rest of their pipelines may be killed with them, so that no replica is continuous. */
+    private void damageJournals(FaultType type) throws IOException, InterruptedException {
+        List<LocalNode> damaged = type == FaultType.SWAP_JOURNALS
+                ? listDamageableServers()
+                : pickNodes(listDamageableServers(), DAMAGED_CHUNK_SERVER_COUNT);
+        waitForRepair();
+        if (type == FaultType.ROLL_BACK_JOURNAL) {
+            for (LocalNode server : damaged) {
+                DirectoryFaults.saveCopy(server, proxiedCluster.getJournalDirectory(server));
+            }
+            Thread.sleep(duration);
+        }
+        List<LocalNode> killed = random.nextBoolean() ? damaged : cluster.getChunkServers();
+        log.accept("killing %s, and replacing the journals of %s".formatted(killed, damaged));
+        LocalCluster.killNodes(killed);
+        if (type == FaultType.SWAP_JOURNALS) {
+            DirectoryFaults.swapDirectories(
+                    proxiedCluster.getJournalDirectory(damaged.getFirst()),
+                    proxiedCluster.getJournalDirectory(damaged.getLast()));
+        } else {
+            for (LocalNode server : damaged) {
+                replaceDirectory(
+                        server, proxiedCluster.getJournalDirectory(server), type == FaultType.ROLL_BACK_JOURNAL);
+            }
+        }
+        cluster.startNodes(damaged);
+        // A recovery that trusts the damaged servers would close its file now.
+        Thread.sleep(duration);
+        cluster.startNodes(killed);
     }
 
     private List<LocalNode> listDamageableServers() {
@@ -179,12 +212,12 @@ final class FaultInjection {
         DirectoryFaults.saveCopy(node, node.getDataDirectory());
     }
 
-    private static void replaceDataDirectory(LocalNode node, boolean isRollBack)
+    private static void replaceDirectory(LocalNode node, Path directory, boolean isRollBack)
             throws IOException, InterruptedException {
         if (isRollBack) {
-            DirectoryFaults.restoreCopy(node, node.getDataDirectory());
+            DirectoryFaults.restoreCopy(node, directory);
         } else {
-            DirectoryFaults.emptyDirectory(node.getDataDirectory());
+            DirectoryFaults.emptyDirectory(directory);
         }
     }
 

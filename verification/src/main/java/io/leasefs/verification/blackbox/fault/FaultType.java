@@ -27,6 +27,9 @@ public enum FaultType {
     REBALANCE(Target.CHUNK),
     FLAP_CHUNK_SERVERS(Target.METADATA, Target.CHUNK),
     FILL_DISKS(Target.CHUNK),
+    WIPE_JOURNAL(Target.CHUNK),
+    ROLL_BACK_JOURNAL(Target.CHUNK),
+    SWAP_JOURNALS(Target.CHUNK),
     ISOLATE_ZONE(Target.values()),
     KILL_ZONE(Target.values()),
     DESTROY_ZONE(Target.values());

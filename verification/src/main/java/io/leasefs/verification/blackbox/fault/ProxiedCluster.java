@@ -35,6 +35,7 @@ public final class ProxiedCluster implements AutoCloseable {
     private final LocalCluster cluster;
     private final LinkProxy proxy;
     private final SmallFileSystems fileSystems = new SmallFileSystems();
+    private boolean hasJournalDevices;
 
     /** Creates the cluster below {@code parentDirectory}, and starts no node. */
     public ProxiedCluster(Path parentDirectory, ClusterSettings settings, int clientCount) throws IOException {
@@ -68,6 +69,23 @@ public final class ProxiedCluster implements AutoCloseable {
         for (LocalNode server : cluster.getChunkServers()) {
             fileSystems.mountFileSystem(server, sizeBytes);
         }
+    }
+
+    /** Moves the journal of each chunk server out of its data directory. It must precede the first start. */
+    public void addJournalDevices() throws IOException {
+        hasJournalDevices = true;
+        for (LocalNode server : cluster.getChunkServers()) {
+            writeProperty(
+                    server,
+                    "journal.directory",
+                    Files.createDirectories(getJournalDirectory(server)).toString());
+        }
+    }
+
+    Path getJournalDirectory(LocalNode server) {
+        return hasJournalDevices
+                ? cluster.getDirectory().resolve("journals").resolve(server.getName())
+                : server.getDataDirectory().resolve("disk-1/journal");
     }
 
     /** A cluster without zones has all nodes in zone 0. */
