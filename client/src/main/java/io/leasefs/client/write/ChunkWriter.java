@@ -93,7 +93,7 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
                 this::fail);
         this.window = new SendWindow(grant.getLength(), buffer::releaseBatch);
         this.planner = new ReservePlanner(chunkSizeBytes, loop.getRandom());
-        this.sender = new PacketSender(group, chunks, window, () -> planner.recordLoss(loop.getNanoTime()));
+        this.sender = new PacketSender(group, chunks, window, this::recordHedge);
         List<Long> preferredIds = group.releasedPipelines.isEmpty() ? List.of() : group.releasedPipelines.remove();
         this.creator =
                 new ChunkCreator(group, lease, grant.getNextChunkIndex(), preferredIds, waitClock::getNanos, this);
@@ -219,9 +219,11 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
         buffer.completeFlushes(window.getFlushedLength());
         long wakeUpNanos = NEVER;
         if (!state.isFinished() || !window.isEmpty()) {
-            sealer.sealChunks();
+            if (!planner.isPaused(loop.getNanoTime())) {
+                sealer.sealChunks();
+            }
             creator.advanceAttempts(sender.needsChunk() || reserveResult != null, sender.getHealth());
-            wakeUpNanos = replenishChunks(state);
+            wakeUpNanos = Math.min(replenishChunks(state), planner.getResumeNanos(loop.getNanoTime()));
         } else if (!sealer.isBusy()) {
             closeFile();
             return;
@@ -233,6 +235,13 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
         }
         scheduleWakeUp(wakeUpNanos);
         failIfStalled(isWaiting ? nowNanos - progressNanos : 0);
+    }
+
+    private void recordHedge(WriterChunk winner) {
+        if (winner.placement.isStandby()) {
+            planner.recordZoneLoss(loop.getNanoTime());
+        }
+        planner.recordLoss(loop.getNanoTime());
     }
 
     private boolean hasSpareReserve(WriteBuffer.State state) {

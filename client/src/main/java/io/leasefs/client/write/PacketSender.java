@@ -1,5 +1,6 @@
 package io.leasefs.client.write;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import io.leasefs.client.write.SuspectServers.Cause;
 import io.leasefs.protocol.Protocols;
@@ -9,6 +10,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,7 +73,7 @@ final class PacketSender {
     private final WriterGroup group;
     private final OpenChunks chunks;
     private final SendWindow window;
-    private final Runnable lossObserver;
+    private final Consumer<WriterChunk> lossObserver;
 
     /** In index order. The first is the active chunk. */
     private final List<Receiver> receivers = new ArrayList<>(2);
@@ -87,8 +89,8 @@ final class PacketSender {
     private boolean hasFlush;
     private boolean isHedgeOverdue;
 
-    /** Creates a sender that runs {@code lossObserver} when a hedge has won against a silent pipeline. */
-    PacketSender(WriterGroup group, OpenChunks chunks, SendWindow window, Runnable lossObserver) {
+    /** Creates a sender that passes each hedge that wins against a silent pipeline to {@code lossObserver}. */
+    PacketSender(WriterGroup group, OpenChunks chunks, SendWindow window, Consumer<WriterChunk> lossObserver) {
         this.lossObserver = lossObserver;
         this.group = group;
         this.chunks = chunks;
@@ -262,7 +264,7 @@ final class PacketSender {
             }
         }
         if (winnerIndex > 0 && receivers.get(0).chunk.probe.isPending()) {
-            lossObserver.run();
+            lossObserver.accept(winner.chunk);
         }
         health = !isBulkStream && health.equals(group.sharedHealth) ? health.createCopy() : health;
         progressPosition = winner.windowPosition;
@@ -292,6 +294,7 @@ final class PacketSender {
         // Probes must not add to an overload, so the wait at least doubles from one to the next.
         long minSendNanos = (startNanos + nowNanos) / 2;
         newest.chunk.probePipeline(health, minSendNanos, newest.getTransferNanos(nowNanos), nowNanos);
+        deadlineNanos = Math.min(deadlineNanos, probeZones(newest.chunk.probe, minSendNanos, nowNanos));
         if (nowNanos < dueNanos) {
             return Math.min(dueNanos, deadlineNanos);
         }
@@ -299,12 +302,7 @@ final class PacketSender {
                 && nowNanos - startNanos < (isSilent ? SILENT_PIPELINE_WAIT_NANOS : SLOW_PIPELINE_WAIT_NANOS)) {
             return deadlineNanos;
         }
-        if (mayLackZone) {
-            // Their answers are then known when the probes of the regular reserves time out.
-            chunks.listStandbys()
-                    .forEach(chunk -> chunk.probePipeline(health, Math.max(minSendNanos, dueNanos), 0, nowNanos));
-        }
-        WriterChunk reserve = findHedgeTarget(Math.max(minSendNanos, dueNanos), nowNanos);
+        WriterChunk reserve = findHedgeTarget(Math.max(minSendNanos, dueNanos), mayLackZone, nowNanos);
         if (reserve != null) {
             LOG.debug("Hedging {} with {} after {} ms", newest.chunk, reserve, (nowNanos - startNanos) / 1_000_000);
             if (racers.size() > 1 && isSilent) {
@@ -329,10 +327,31 @@ final class PacketSender {
     }
 
     /**
+     * Probes the next reserves and the standbys once {@code activeProbe} has had no answer for a quarter of its timeout. If a
+     * zone is cut off, their timeouts then overlap with that one. Returns when the next step is due.
+     */
+    private long probeZones(PipelineProbe activeProbe, long minSendNanos, long nowNanos) {
+        int standbyCount = chunks.listStandbys().size();
+        if (standbyCount == 0 || !activeProbe.isPending()) {
+            return NEVER;
+        }
+        long dueNanos =
+                activeProbe.getRoundTripStartNanos() + health.getProbeDelayNanos() / PipelineHealth.DELAY_FACTOR;
+        if (nowNanos < dueNanos) {
+            return dueNanos;
+        }
+        Iterables.limit(chunks.rankReserves(MAX_CANDIDATE_COUNT), MAX_CANDIDATE_COUNT + standbyCount)
+                .forEach(chunk -> chunk.probePipeline(health, minSendNanos, 0, nowNanos));
+        return NEVER;
+    }
+
+    /**
      * Probes the next reserves, and returns the first without a suspect once it has answered, which proves that the writer
      * itself is not cut off. A later one may answer sooner, but skipped reserves are lost.
+     *
+     * @param mayLackZone whether a standby with a slow disk is better than a new chunk, which may need a new leader
      */
-    private @Nullable WriterChunk findHedgeTarget(long minSendNanos, long nowNanos) {
+    private @Nullable WriterChunk findHedgeTarget(long minSendNanos, boolean mayLackZone, long nowNanos) {
         Set<Long> suspectIds = getSuspectIds();
         var candidates = new ArrayList<WriterChunk>();
         for (WriterChunk chunk : chunks.rankReserves(MAX_CANDIDATE_COUNT)) {
@@ -342,6 +361,11 @@ final class PacketSender {
                     candidates.add(chunk);
                 }
             }
+        }
+        if (candidates.isEmpty() && mayLackZone) {
+            chunks.listStandbys().stream()
+                    .filter(chunk -> !chunk.probe.isPending())
+                    .forEach(candidates::add);
         }
         return candidates.isEmpty() || candidates.get(0).probe.isPending() ? null : candidates.get(0);
     }

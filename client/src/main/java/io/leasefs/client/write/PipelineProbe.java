@@ -39,6 +39,12 @@ final class PipelineProbe {
         deadlineNanos = Long.MAX_VALUE;
     }
 
+    /** Follows the creation. Answers to a later probe would otherwise complete this one, with the creation's time as its round trip. */
+    void discardProbe() {
+        answerCount = Protocols.REPLICA_COUNT;
+        cancelDeadline();
+    }
+
     boolean isPending() {
         return deadlineNanos != Long.MAX_VALUE;
     }

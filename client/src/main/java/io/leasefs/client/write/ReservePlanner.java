@@ -31,8 +31,8 @@ final class ReservePlanner {
     /** A weakness must last for 1 to 3 times this before the writer seeks an alternative, and again after a refusal. */
     private static final long ALTERNATIVE_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
 
-    /** A refused standby means that a zone is down or too small, which lasts. The writer asks again after 1 to 3 times this. */
-    private static final long STANDBY_RETRY_NANOS = Duration.ofSeconds(4).toNanos();
+    /** Without a suspect, a refused standby means that a zone is down or too small, which lasts. */
+    private static final int STANDBY_RETRY_FACTOR = 4;
 
     enum Action {
         NONE,
@@ -90,6 +90,7 @@ final class ReservePlanner {
     private long replacementNanos = Long.MIN_VALUE;
     private long alternativeNanos = Long.MAX_VALUE;
     private long standbyRetryNanos = Long.MIN_VALUE;
+    private long resumeNanos = Long.MIN_VALUE;
 
     ReservePlanner(long chunkSizeBytes, RandomGenerator random) {
         this.chunkSizeBytes = chunkSizeBytes;
@@ -117,7 +118,28 @@ final class ReservePlanner {
         }
     }
 
+    /**
+     * Records a hedge to a standby. Every feed then loses all its reserves, and deleting and replacing them would delay the hedges of the
+     * feeds whose next flush is still to come. So for 1 to 3 s only packets that wait get a chunk.
+     */
+    void recordZoneLoss(long nowNanos) {
+        resumeNanos = nowNanos + drawDelayNanos();
+    }
+
+    /** Returns whether the writer postpones its seals and creations after {@link #recordZoneLoss}. */
+    boolean isPaused(long nowNanos) {
+        return nowNanos < resumeNanos;
+    }
+
+    /** Returns the end of that pause, or {@code Long.MAX_VALUE} if there is none. */
+    long getResumeNanos(long nowNanos) {
+        return isPaused(nowNanos) ? resumeNanos : Long.MAX_VALUE;
+    }
+
     Decision decideCreation(State state, long nowNanos) {
+        if (isPaused(nowNanos) && state.uncoveredBytes < 0 && !state.isUrgent && !state.awaitsReserves) {
+            return new Decision(Action.NONE, resumeNanos);
+        }
         int reserveCount =
                 (int) state.chunks.stream().filter(Chunk::isRegularReserve).count();
         int requiredCount = countChunks(state.uncoveredBytes);
@@ -183,7 +205,7 @@ final class ReservePlanner {
                 && !candidate.isInOneDomain()
                 && Collections.disjoint(candidate.memberIds(), state.suspectIds);
         if (!isStandby) {
-            standbyRetryNanos = nowNanos + random.nextLong(STANDBY_RETRY_NANOS, 3 * STANDBY_RETRY_NANOS);
+            standbyRetryNanos = nowNanos + drawDelayNanos() * (state.suspectIds.isEmpty() ? STANDBY_RETRY_FACTOR : 1);
         }
         return isStandby;
     }

@@ -202,7 +202,7 @@ final class WriterChunk implements WriteStream.Listener {
     public void onCreated() {
         isCreated = true;
         transit.recordCreation();
-        probe.cancelDeadline();
+        probe.discardProbe();
         clearSuspects(Cause.CONNECTION);
         listener.advanceStream();
     }

@@ -166,6 +166,21 @@ class ReservePlannerTest {
                 .isEqualTo(Action.SEEK_STANDBY);
     }
 
+    @Test
+    void createsOnlyUrgentChunksJustAfterLossOfZone() {
+        State state = createState("*235bc", -1, true, false);
+        planner.recordZoneLoss(0);
+
+        ReservePlanner.Decision decision = planner.decideCreation(state, 0);
+
+        assertThat(decision.action()).isEqualTo(Action.NONE);
+        assertThat(planner.decideCreation(createState("*235bc", -1, true, true), 0)
+                        .action())
+                .isEqualTo(Action.CREATE);
+        assertThat(planner.decideCreation(state, decision.recheckNanos()).action())
+                .isEqualTo(Action.CREATE);
+    }
+
     private static State createState(String text, long uncoveredBytes, boolean isRecording, boolean isUrgent) {
         List<Chunk> chunks = Splitter.on(' ')
                 .omitEmptyStrings()

@@ -87,6 +87,26 @@ class ZoneTest extends ScenarioFixture {
     }
 
     @Test
+    void hedgesToStandbyWithSlowDiskBeforeLeaderCountsAsAbsent() throws IOException {
+        Recording recording = startRecording(100);
+        List<SimulatedChunkServer> slowServers = listChunkServers("zone-2");
+        slowServers.forEach(server -> getDisk(server).setLatency(Duration.ofMillis(150), Duration.ofMillis(151)));
+        for (int index = 0; index < 12; index++) {
+            Recording otherRecording = createRecording("/other-" + index);
+            otherRecording.writeBytes(10);
+            otherRecording.closeFile();
+        }
+        cluster.getMetadataServers().forEach(SimulatedNode::pauseProcess);
+        listChunkServers("zone-1").forEach(SimulatedNode::pauseProcess);
+
+        CompletableFuture<Long> flush = recording.startFlush(100);
+        cluster.runFor(Duration.ofMillis(700));
+
+        assertThat(flush).isCompleted();
+        cluster.getServers().forEach(SimulatedNode::resumeProcess);
+    }
+
+    @Test
     void movesChunksThatWereWrittenInOneZone() throws IOException {
         List<SimulatedChunkServer> otherServers = cluster.getChunkServers().stream()
                 .filter(server -> !server.getZone().equals("zone-1"))
