@@ -304,7 +304,7 @@ final class TrashTest extends LifecycleFixture {
         assertThat(listTrash("/")).hasSize(31);
 
         SimulatedClient.BlockingWriter writer = client.createFile("/live");
-        for (int index = 0; index < 450; index++) {
+        for (int index = 0; index < 550; index++) {
             writer.writeAndFlush(cluster.generateBytes(64 << 10));
             cluster.runFor(Duration.ofMillis(flushIntervalMillis));
         }
