@@ -91,13 +91,11 @@ final class SparseDisk implements Disk {
 
     @Override
     public DiskFile createFile(String path) throws IOException {
-        return createHandle(path, false);
+        var file = new SparseFile();
+releaseFile(getParent(path).put(getBaseName(path), file));
+return new Handle(path, file);
     }
 
-    @Override
-    public DiskFile createUncachedFile(String path) throws IOException {
-        return createHandle(path, true);
-    }
 
     @Override
     public DiskFile openFile(String path) throws IOException {
@@ -105,7 +103,7 @@ final class SparseDisk implements Disk {
         if (file == null) {
             throw new NoSuchFileException(path);
         }
-        return new Handle(path, file, false);
+        return new Handle(path, file);
     }
 
     @Override
@@ -155,11 +153,6 @@ final class SparseDisk implements Disk {
         return capacityBytes - usedBytes;
     }
 
-    private DiskFile createHandle(String path, boolean isUncached) throws IOException {
-        var file = new SparseFile();
-        releaseFile(getParent(path).put(getBaseName(path), file));
-        return new Handle(path, file, isUncached);
-    }
 
     private void releaseFile(@Nullable SparseFile file) {
         usedBytes -= file == null ? 0 : file.sizeBytes;
@@ -183,14 +176,12 @@ final class SparseDisk implements Disk {
 
     private final class Handle implements DiskFile {
         private final SparseFile file;
-        private final boolean isUncached;
         private final boolean holdsPackets;
         private final boolean isJournal;
         private long unsyncedBytes;
 
-        Handle(String path, SparseFile file, boolean isUncached) {
+        Handle(String path, SparseFile file) {
             this.file = file;
-            this.isUncached = isUncached;
             this.holdsPackets = path.startsWith("replicas/");
             this.isJournal = path.startsWith("journal/");
         }
@@ -236,9 +227,6 @@ final class SparseDisk implements Disk {
         @Override
         public void writeBytes(long position, ByteBuffer... sources) throws IOException {
             storeBytes(position, sources);
-            if (isUncached) {
-                chargeUnsyncedBytes(1);
-            }
         }
 
         @Override
@@ -253,10 +241,9 @@ final class SparseDisk implements Disk {
             resizeFile(Math.min(file.sizeBytes, sizeBytes));
         }
 
-        /** An uncached write has already been charged the operation for its data. */
         @Override
         public void sync() {
-            chargeUnsyncedBytes(isUncached ? OPERATIONS_PER_SYNC - 1 : OPERATIONS_PER_SYNC);
+            chargeUnsyncedBytes(OPERATIONS_PER_SYNC);
         }
 
         @Override

@@ -40,11 +40,6 @@ public final class DiskTasks {
         return abortableTask.getResult();
     }
 
-    /** Does what {@link #submitTask} does, but the future always waits for the task to return. */
-    @SuppressWarnings("UnnecessaryMethodReference") // The wrapper hides the task from PendingOperations.
-    public static <T> CompletableFuture<T> submitUnabortableTask(Executor executor, EventLoop loop, Task<T> task) {
-        return submitTask(runnable -> executor.execute(runnable::run), loop, task);
-    }
 
     /** Runs {@code action} on {@code executor}, and completes the returned future on {@code loop}. */
     public static CompletableFuture<Void> submitAction(Executor executor, EventLoop loop, Action action) {

@@ -53,11 +53,6 @@ public final class LocalDisk implements Disk {
         }
     }
 
-    @Override
-    public DiskFile createUncachedFile(String path) throws IOException {
-        createFile(path).close();
-        return openUncachedFile(path);
-    }
 
     /** Some file systems refuse direct I/O, and some need a larger alignment. Their writes use the page cache. */
     @Override

@@ -50,10 +50,6 @@ public final class RevocableDisk implements Disk {
         return new RevocableFile(runCall(() -> disk.createFile(path)));
     }
 
-    @Override
-    public DiskFile createUncachedFile(String path) throws IOException {
-        return new RevocableFile(runCall(() -> disk.createUncachedFile(path)));
-    }
 
     @Override
     public DiskFile openUncachedFile(String path) throws IOException {

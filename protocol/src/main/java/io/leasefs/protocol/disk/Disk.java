@@ -25,18 +25,14 @@ public interface Disk {
     /** Creates an empty file, or truncates an existing one, and opens it for reading and writing. */
     DiskFile createFile(String path) throws IOException;
 
-    /**
-     * Does what {@link #createFile} does, for writes that bypass the page cache where the disk supports that. The
-     * handle cannot read, and the position and the total length of each write are multiples of {@link #BLOCK_BYTES}.
-     */
-    default DiskFile createUncachedFile(String path) throws IOException {
-        return createFile(path);
-    }
 
     /** Opens an existing file for reading and writing. The handle stays valid after a rename or a deletion. */
     DiskFile openFile(String path) throws IOException;
 
-    /** Does what {@link #openFile} does, for writes as those of {@link #createUncachedFile}. */
+    /**
+     * Does what {@link #openFile} does, for writes that bypass the page cache where the disk supports that. The
+     * handle cannot read, and the position and the total length of each write are multiples of {@link #BLOCK_BYTES}.
+     */
     default DiskFile openUncachedFile(String path) throws IOException {
         return openFile(path);
     }

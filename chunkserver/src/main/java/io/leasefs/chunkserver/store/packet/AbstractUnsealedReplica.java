@@ -115,9 +115,6 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
     /** Makes the pending {@link #storePackets} urgent, because urgent packets wait behind it. */
     protected void promoteWrite() {}
 
-    /** Runs when a write has stored a new flush point. */
-    protected void recordFlush() {}
-
     protected abstract CompletableFuture<?> storeHeader(ReplicaHeader newHeader);
 
     protected abstract CompletableFuture<SealedReplica> storeSeal(PacketIndex sealedIndex);
@@ -191,12 +188,8 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
         return hasRestoredIndex;
     }
 
-    /** Returns the index of the synced packets, or null if the replica is damaged or has failed. */
-    protected final @Nullable PacketIndex findIntactIndex() {
-        return damage == null && !isFailed ? index : null;
-    }
 
-    /** Takes an earlier result of {@link #findIntactIndex} before the load, which then does not read those packets. */
+    /** Takes a stored index of synced, intact packets before the load, which then does not read those packets. */
     protected final void restoreIndex(PacketIndex restoredIndex) {
         indexBuilder.restoreIndex(restoredIndex);
         index = restoredIndex;
@@ -478,9 +471,6 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
             packets.release();
         }
         PacketIndex newIndex = indexBuilder.buildIndex();
-        if (newIndex.extent().getFlushPoint() > durable.getFlushPoint()) {
-            recordFlush();
-        }
         index = newIndex;
         durable = newIndex.extent();
         acknowledgedFlushPoint = indexBuilder.getAcknowledgedFlushPoint();
