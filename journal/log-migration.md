@@ -41,3 +41,19 @@ without the journal, at a sync per flush until the finalization. The flush wait 
 - A pending file of an interrupted round first counted as garbage. A deletion that was retried could then remove the file of the next round.
 - A replica file cannot say that its invalid bytes were synced. Installing such an open replica would turn a recovery's wait into a short close, so it waits for its seal or deletion.
 - The fuzzer's 4.6 GB of garbage came from a scan of an extent whose length was checked against the checkpoint's size of its segment. The reader now checks the file.
+
+## Measurements
+
+The disk of `bench aging` (6.7 ms per operation, three per sync, 157 MB/s, no page cache), in simulated time, with 24 interleaved replicas of 60 MB and one seed. The load is 11 MB/s of feeds
+with the journal on the same disk, and 20 MB/s of reads.
+
+| Extents | Idle | Under load | Flush p50 / p99 / worst in ms, during | and after |
+|---|---|---|---|---|
+| 1 MB | 20.1 MB/s | 10.7 MB/s | 44 / 110 / 139 | 32 / 82 / 135 |
+| 37.5 KB | 3.3 MB/s | 1.7 MB/s | 35 / 100 / 139 | 31 / 91 / 124 |
+
+The copy reads by replica, so small extents cost a seek each. A sweep in address order would need a buffer per replica, or the page cache, to write long pieces; it was not built. Such disks are those that 0.3.0 could not defragment,
+and retention empties them about as fast.
+
+With real processes, 0.3.0 filled three file systems of 600 MB in memory to 91 to 94%, with twelve files at a time, deletions, dedicated files and twelve open files. All servers were killed five times during the migration.
+Every acknowledged byte of 101 files was read back, and the used space never rose above its start.

@@ -92,10 +92,9 @@ final class SparseDisk implements Disk {
     @Override
     public DiskFile createFile(String path) throws IOException {
         var file = new SparseFile();
-releaseFile(getParent(path).put(getBaseName(path), file));
-return new Handle(path, file);
+        releaseFile(getParent(path).put(getBaseName(path), file));
+        return new Handle(path, file);
     }
-
 
     @Override
     public DiskFile openFile(String path) throws IOException {
@@ -152,7 +151,6 @@ return new Handle(path, file);
     public long getAvailableBytes() {
         return capacityBytes - usedBytes;
     }
-
 
     private void releaseFile(@Nullable SparseFile file) {
         usedBytes -= file == null ? 0 : file.sizeBytes;

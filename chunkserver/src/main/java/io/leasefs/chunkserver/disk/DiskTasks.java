@@ -40,7 +40,6 @@ public final class DiskTasks {
         return abortableTask.getResult();
     }
 
-
     /** Runs {@code action} on {@code executor}, and completes the returned future on {@code loop}. */
     public static CompletableFuture<Void> submitAction(Executor executor, EventLoop loop, Action action) {
         return submitTask(executor, loop, () -> {

@@ -53,7 +53,6 @@ public final class LocalDisk implements Disk {
         }
     }
 
-
     /** Some file systems refuse direct I/O, and some need a larger alignment. Their writes use the page cache. */
     @Override
     public DiskFile openUncachedFile(String path) throws IOException {

@@ -50,7 +50,6 @@ public final class RevocableDisk implements Disk {
         return new RevocableFile(runCall(() -> disk.createFile(path)));
     }
 
-
     @Override
     public DiskFile openUncachedFile(String path) throws IOException {
         return new RevocableFile(runCall(() -> disk.openUncachedFile(path)));

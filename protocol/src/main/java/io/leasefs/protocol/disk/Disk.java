@@ -25,7 +25,6 @@ public interface Disk {
     /** Creates an empty file, or truncates an existing one, and opens it for reading and writing. */
     DiskFile createFile(String path) throws IOException;
 
-
     /** Opens an existing file for reading and writing. The handle stays valid after a rename or a deletion. */
     DiskFile openFile(String path) throws IOException;
 

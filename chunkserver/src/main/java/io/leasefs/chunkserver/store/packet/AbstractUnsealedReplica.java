@@ -188,7 +188,6 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
         return hasRestoredIndex;
     }
 
-
     /** Takes a stored index of synced, intact packets before the load, which then does not read those packets. */
     protected final void restoreIndex(PacketIndex restoredIndex) {
         indexBuilder.restoreIndex(restoredIndex);
