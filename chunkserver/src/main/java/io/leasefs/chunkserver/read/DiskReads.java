@@ -99,7 +99,12 @@ final class DiskReads {
             queue = new ReplicaQueue();
             queue.lastProgressNanos = read.loop().getNanoTime();
             queues.put(flow, queue);
-            scheduleTask(volume, flow);
+            if (flow.purpose() == ReadPurpose.CLIENT) {
+                scheduleTask(volume, flow);
+            } else {
+                // The other requests of the copy's batch arrive in this turn of the loop.
+                read.loop().execute(() -> scheduleTask(volume, flow));
+            }
         }
         queue.reads.add(read);
     }
@@ -134,7 +139,8 @@ final class DiskReads {
         if (queue == null || queue.reads.isEmpty()) {
             return List.of();
         }
-        int limitBytes = !volume.getScheduler().hasSlowSlices()
+        // During repair the last slice is often a fast, unsynced write, which says nothing about seeks.
+        int limitBytes = !volume.getScheduler().hasSlowSlices() && flow.purpose() == ReadPurpose.CLIENT
                 ? 0
                 : volume.getScheduler().hasRecentWrites() ? MAX_MERGED_BYTES_BESIDE_WRITES : MAX_MERGED_BYTES;
         List<Read> reads = new ArrayList<>();

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** One copy: it appends the packets of its sources to a temporary replica, and then installs that replica. */
 final class CopyJob implements AppendListener {
     /** The most bytes that are requested and not yet written. */
-    private static final int WINDOW_BYTES = 4 << 20;
+    private static final int WINDOW_BYTES = 8 << 20;
 
     final CopyReplica command;
     final CompletableFuture<CopyResult> result = new CompletableFuture<>();

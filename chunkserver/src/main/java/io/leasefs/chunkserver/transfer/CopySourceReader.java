@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CopySourceReader {
     /** These bytes are requested together, so that a hard disk reads them with one seek. */
-    private static final int BATCH_BYTES = 2 * Protocols.MAX_READ_BYTES;
+    private static final int BATCH_BYTES = 4 * Protocols.MAX_READ_BYTES;
 
     private final ReplicaCopier copier;
     private final CopyReplica command;

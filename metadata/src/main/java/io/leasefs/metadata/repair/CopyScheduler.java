@@ -1,5 +1,6 @@
 package io.leasefs.metadata.repair;
 
+import io.leasefs.protocol.wire.JournalUsage;
 import com.google.common.collect.Iterables;
 import io.leasefs.metadata.repair.CopyRequest.Source;
 import io.leasefs.metadata.report.LeaderScope;
@@ -39,8 +40,8 @@ import org.slf4j.LoggerFactory;
 public final class CopyScheduler {
     private static final Logger LOG = LoggerFactory.getLogger(CopyScheduler.class);
 
-    private static final int SLOTS_PER_DISK = 4;
-    private static final int URGENT_SLOTS_PER_DISK = 6;
+    private static final int SLOTS_PER_DISK = 6;
+    private static final int URGENT_SLOTS_PER_DISK = 8;
     private static final int FENCED_SLOTS_PER_DISK = 16;
     private static final long MIN_TIMEOUT_NANOS = 20_000_000_000L;
     private static final long TIMEOUT_NANOS_PER_BYTE = 500;
@@ -321,7 +322,18 @@ public final class CopyScheduler {
     }
 
     private boolean isBusy(ServerState server, int slotsPerDisk) {
-        return computeSlotsPerDisk(server) >= slotsPerDisk;
+        return computeSlotsPerDisk(server) >= slotsPerDisk
+                || (slotsPerDisk == SLOTS_PER_DISK
+                        && usedSlotsByStorageId.get(server.getStorageId()) > 0
+                        && isDestagingBehind(server.getUsage().getJournal()));
+    }
+
+    /**
+     * Such a server takes part in one copy that is not urgent. With a journal on an SSD, flushes stay fast until it is full, so
+     * the window would react too late. Destaging keeps a journal half full while it keeps up.
+     */
+    private static boolean isDestagingBehind(JournalUsage journal) {
+        return journal.getFullDisksCount() > 0 || journal.getUsedBytes() > journal.getSizeBytes() / 3 * 2;
     }
 
     private double computeSlotsPerDisk(ServerState server) {

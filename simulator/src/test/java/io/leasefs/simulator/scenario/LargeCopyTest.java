@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 /** The copy of a chunk that is longer than its read-ahead. The fixture compares the bytes of every replica afterwards. */
 class LargeCopyTest extends ScenarioFixture {
     private static final int MEBIBYTE = 1 << 20;
-    private static final int FILE_BYTES = 7 * MEBIBYTE + 1;
+    private static final int FILE_BYTES = 12 * MEBIBYTE + 1;
     private static final Predicate<Envelope> COPY_READ =
             Envelope.matchMessage(ReadRequest.class, request -> request.getPurpose() != ReadRequest.ReadPurpose.CLIENT);
 
@@ -36,7 +36,7 @@ class LargeCopyTest extends ScenarioFixture {
         waitForElement(reads);
         runForSeconds(1);
 
-        assertThat(reads).hasSize(4);
+        assertThat(reads).hasSize(8);
     }
 
     @Test
@@ -75,7 +75,7 @@ class LargeCopyTest extends ScenarioFixture {
     private void destroyOneHolder() throws IOException {
         startCluster(ClusterOptions.DEFAULT.withSettings(
                 new MetadataSettings(
-                        8 * MEBIBYTE,
+                        16 * MEBIBYTE,
                         SETTINGS.leaseTimeout(),
                         SETTINGS.deadServerTimeout(),
                         SETTINGS.partitionHoldTimeout()),

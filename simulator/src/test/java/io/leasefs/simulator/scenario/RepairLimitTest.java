@@ -1,5 +1,7 @@
 package io.leasefs.simulator.scenario;
 
+import io.leasefs.testkit.MessageRewriter;
+import io.leasefs.protocol.wire.ReportMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -129,6 +131,26 @@ class RepairLimitTest {
 
         controlRepair(RepairControl.newBuilder().setBytesPerSecond(0));
         cluster.waitUntil(() -> cluster.isFullyReplicated(PATH), Duration.ofSeconds(5));
+    }
+
+    @Test
+    void serversWhoseJournalsFillTakePartInOneCopyEach() throws IOException {
+        startCluster(OPTIONS);
+        writeFile(PATH, 60);
+        controlRepair(RepairControl.newBuilder().setBytesPerSecond(CHUNK_BYTES / 8));
+        cluster.getNetwork().rewriteMessages(delivery -> {
+            if (!(delivery.message() instanceof ReportMessage report && report.hasHeartbeat())) {
+                return List.of(delivery);
+            }
+            ReportMessage.Builder message = report.toBuilder();
+            message.getHeartbeatBuilder().getUsageBuilder().getJournalBuilder().setSizeBytes(100).setUsedBytes(70);
+            return List.of(new MessageRewriter.Delivery(message.build(), delivery.payload()));
+        });
+
+        destroyServer(servers.getFirst());
+
+        assertThat(getStorage().getRepair().getRunningCopyCount()).isBetween(1L, 2L);
+        cluster.waitUntil(() -> cluster.isFullyReplicated(PATH));
     }
 
     @Test

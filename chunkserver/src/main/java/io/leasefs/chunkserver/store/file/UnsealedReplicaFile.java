@@ -47,8 +47,11 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
     /** Exceeds the first flush of the fastest feed. A shorter file costs fewer syncs of a hard disk in the journal. */
     private static final int MIN_BULK_OFFSET = 16 << 20;
 
-    /** A copy is synced at this interval, so that its last sync does not hold the disk. */
-    private static final int MAX_UNSYNCED_COPY_BYTES = 8 << 20;
+    /** A copy is synced at this interval, so that no sync holds the disk for long. A hard disk takes 45 ms, which a flush may wait for. */
+    private static final int MAX_UNSYNCED_COPY_BYTES = 4 << 20;
+
+    /** The interval on a disk whose journal is elsewhere, so that only reads wait. */
+    private static final int MAX_UNSYNCED_COPY_BYTES_WITHOUT_FLUSHES = 16 << 20;
 
     final long serialNumber;
     final ReplicaFile file;
@@ -183,7 +186,7 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
     protected long getWriteLimitBytes(boolean isUrgent) {
         Backlog current = backlog;
         if (current == null) {
-            return Long.MAX_VALUE;
+            return name.kind() == Kind.TEMPORARY ? getMaxUnsyncedCopyBytes() / 2 : Long.MAX_VALUE;
         }
         return isUrgent || hasFlushed() || getDurable().getEndOffset() < MIN_BULK_OFFSET
                 ? current.journal.getMaxAppendBytes() / 2
@@ -429,9 +432,14 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
         }
     }
 
+    private int getMaxUnsyncedCopyBytes() {
+        Journal journal = store.journals.findActiveJournal();
+        return journal != null && journal.isExternal() ? MAX_UNSYNCED_COPY_BYTES_WITHOUT_FLUSHES : MAX_UNSYNCED_COPY_BYTES;
+    }
+
     private CompletableFuture<Void> appendToCopy(long position, long byteCount, List<ByteBuffer> packets) {
         unsyncedCopyBytes += byteCount;
-        boolean needsSync = unsyncedCopyBytes >= MAX_UNSYNCED_COPY_BYTES;
+        boolean needsSync = unsyncedCopyBytes >= getMaxUnsyncedCopyBytes();
         unsyncedCopyBytes = needsSync ? 0 : unsyncedCopyBytes;
         return DiskTasks.submitAction(store.attachedDisk.backgroundExecutor(), store.loop, () -> {
             file.writeBytes(position, position + byteCount, packets);
