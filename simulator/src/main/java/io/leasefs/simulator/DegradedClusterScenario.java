@@ -2,6 +2,7 @@ package io.leasefs.simulator;
 
 import static io.leasefs.testkit.InvariantViolation.checkInvariant;
 
+import io.leasefs.chunkserver.store.journal.Journal;
 import io.leasefs.client.simulation.SimulatedClient;
 import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.metadata.config.MetadataSettings;
@@ -59,7 +60,9 @@ final class DegradedClusterScenario {
                 scheduler,
                 ClusterOptions.DEFAULT
                         .withServerCounts(3, scheduler.getRandom().nextInt(7, 9))
-                        .withSettings(settings, ClusterOptions.DEFAULT.chunkServerSettings()));
+                        .withSettings(
+                                settings,
+                                ClusterOptions.DEFAULT.chunkServerSettings().withJournalBytes(Journal.MIN_SIZE_BYTES)));
         new HeadroomChecker(cluster).startChecking();
         cluster.startServers();
         try {

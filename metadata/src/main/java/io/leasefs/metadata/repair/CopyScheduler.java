@@ -1,6 +1,5 @@
 package io.leasefs.metadata.repair;
 
-import io.leasefs.protocol.wire.JournalUsage;
 import com.google.common.collect.Iterables;
 import io.leasefs.metadata.repair.CopyRequest.Source;
 import io.leasefs.metadata.report.LeaderScope;
@@ -10,6 +9,7 @@ import io.leasefs.protocol.PipelineIds;
 import io.leasefs.protocol.wire.CopyReplica;
 import io.leasefs.protocol.wire.CopyResult;
 import io.leasefs.protocol.wire.CopySource;
+import io.leasefs.protocol.wire.JournalUsage;
 import io.leasefs.protocol.wire.RepairControl;
 import io.leasefs.protocol.wire.RepairStatus.Wait;
 import io.leasefs.protocol.wire.ServerUsage;

@@ -1,10 +1,9 @@
 package io.leasefs.simulator.scenario;
 
-import io.leasefs.testkit.MessageRewriter;
-import io.leasefs.protocol.wire.ReportMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.leasefs.chunkserver.store.journal.Journal;
 import io.leasefs.client.simulation.SimulatedClient;
 import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.metadata.namespace.FileInode;
@@ -16,7 +15,9 @@ import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.RepairControl;
 import io.leasefs.protocol.wire.RepairStatus.Wait;
+import io.leasefs.protocol.wire.ReportMessage;
 import io.leasefs.protocol.wire.StorageStatus;
+import io.leasefs.testkit.MessageRewriter;
 import io.leasefs.testkit.SimulatedDisk;
 import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.servers.ClusterOptions;
@@ -33,13 +34,17 @@ class RepairLimitTest {
     private static final int CHUNK_BYTES = ScenarioFixture.CHUNK_BYTES;
     private static final ClusterOptions OPTIONS = ClusterOptions.DEFAULT;
 
+    /** The default journal would be sized for a disk's capacity before a test has reduced that. */
+    private static final ClusterOptions SMALL_DISK_OPTIONS = OPTIONS.withSettings(
+            OPTIONS.metadataSettings(), OPTIONS.chunkServerSettings().withJournalBytes(Journal.MIN_SIZE_BYTES));
+
     private SimulatedCluster cluster;
     private SimulatedClient client;
     private List<SimulatedChunkServer> servers;
 
     @Test
     void onlyLastReplicaUsesHeadroom() throws IOException {
-        startCluster(OPTIONS);
+        startCluster(SMALL_DISK_OPTIONS);
         writeFile(PATH, 30);
         limitFreeChunks(7);
 
@@ -67,7 +72,7 @@ class RepairLimitTest {
 
     @Test
     void purgesOnlyAsMuchTrashAsRepairNeeds() throws IOException {
-        startCluster(OPTIONS);
+        startCluster(SMALL_DISK_OPTIONS);
         writeFile(PATH, 30);
         for (int index = 0; index < 60; index++) {
             writeFile("/old/" + index, 2);
@@ -143,7 +148,11 @@ class RepairLimitTest {
                 return List.of(delivery);
             }
             ReportMessage.Builder message = report.toBuilder();
-            message.getHeartbeatBuilder().getUsageBuilder().getJournalBuilder().setSizeBytes(100).setUsedBytes(70);
+            message.getHeartbeatBuilder()
+                    .getUsageBuilder()
+                    .getJournalBuilder()
+                    .setSizeBytes(100)
+                    .setUsedBytes(70);
             return List.of(new MessageRewriter.Delivery(message.build(), delivery.payload()));
         });
 
@@ -155,7 +164,7 @@ class RepairLimitTest {
 
     @Test
     void warnsOfEachDomainWhoseLossWouldNotFit() throws IOException {
-        startCluster(OPTIONS.withServerCounts(3, 3));
+        startCluster(SMALL_DISK_OPTIONS.withServerCounts(3, 3));
         for (int index = 0; index < 6; index++) {
             cluster.addChunkServer("zone-%d/rack-%d".formatted(index % 2, index))
                     .startProcess();
@@ -177,7 +186,7 @@ class RepairLimitTest {
 
     @Test
     void forecastsWhenClusterIsFull() throws IOException {
-        startCluster(OPTIONS);
+        startCluster(SMALL_DISK_OPTIONS);
         limitFreeChunks(1000);
         assertThat(getStorage().hasSecondsUntilFull()).isFalse();
         SimulatedClient.BlockingWriter writer = client.createFile(PATH);

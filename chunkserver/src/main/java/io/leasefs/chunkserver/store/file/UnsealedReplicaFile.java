@@ -434,7 +434,9 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
 
     private int getMaxUnsyncedCopyBytes() {
         Journal journal = store.journals.findActiveJournal();
-        return journal != null && journal.isExternal() ? MAX_UNSYNCED_COPY_BYTES_WITHOUT_FLUSHES : MAX_UNSYNCED_COPY_BYTES;
+        return journal != null && journal.isExternal()
+                ? MAX_UNSYNCED_COPY_BYTES_WITHOUT_FLUSHES
+                : MAX_UNSYNCED_COPY_BYTES;
     }
 
     private CompletableFuture<Void> appendToCopy(long position, long byteCount, List<ByteBuffer> packets) {
