@@ -59,6 +59,8 @@ describes the code of its time, and some of the commits that it names are not in
 ## Recovery and repair
 
 - [repair-and-recovery](repair-and-recovery.md): both as one reconciliation of reports with the log
+- [repair-headroom](repair-headroom.md): repair in a full cluster, and past flapping servers
+- [repair-pace](repair-pace.md): the rate of repair beside feeds and readers
 - [packet-format](packet-format.md): packets that prove their framing, the mark of an unproven end, and the finalization of an upgrade
 - [recovery-durability](recovery-durability.md): overlapping chunks, offline disks and damaged replicas
 - [lease-storms](lease-storms.md): 9,000 sessions that survive a pause, or expire together

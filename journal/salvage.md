@@ -47,3 +47,6 @@ counted them as current: in a scripted test the status showed two missing chunks
 
 The first attempt lost the kept prefix instead: after the restore the new copies were lost replicas, the missing chunk "covered" their bytes, and
 `delete-unknown-replicas` removed them. A chunk without a holder now covers nothing. Copies that 0.3.0 made of a cut chunk keep the old version.
+
+A deleted file could keep its lost replicas until the next sweep. Their visit moved them to the location table and sent one delete, which a silent server or a full window
+dropped, and nothing queued the file. It showed only with the small limits, and then in a scripted test with a paused server.
