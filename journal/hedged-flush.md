@@ -246,3 +246,10 @@ outage, before the client knew of it. And a second spare chunk for every feed wa
   pipeline with the create would save one round trip without a sync.
 - Every paced feed could find a paused member before its flush is due, with a probe that does not release deferred packets. That costs
   nine messages per probe at all times, and does nothing for a fault just before a flush, which is the worst case.
+
+## A hedge to a reserve that is as slow
+
+Two tests of a slow network failed when the store changed. They had passed only with their one seed: on the old store, 12 of 20 seeds
+spent a chunk when the latency rose to 22 ms per hop. An expired probe makes a member suspect, which quarters the hedge delay, and the answer to an earlier
+probe then admits a reserve that is just as slow. A hedge now also waits for 1.5 times that reserve's last probe round trip, up to four hedge delays.
+With that alone, none of 20 seeds spends a chunk. At 900 ms per hop, the worst of 12 seeds has flushed 114 s of 120 s of a feed, instead of 96.

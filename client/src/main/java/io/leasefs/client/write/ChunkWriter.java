@@ -180,7 +180,8 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
 
     @Override
     public void onProbeAnswered(PipelineProbe probe) {
-        sender.getHealth().recordAnswer(loop.getNanoTime(), waitClock.getNanos() - probe.getRoundTripStartNanos());
+        probe.recordRoundTrip(waitClock.getNanos());
+        sender.getHealth().recordAnswer(loop.getNanoTime(), probe.getRoundTripNanos());
     }
 
     @Override

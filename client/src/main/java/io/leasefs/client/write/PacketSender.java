@@ -304,6 +304,12 @@ final class PacketSender {
         }
         WriterChunk reserve = findHedgeTarget(Math.max(minSendNanos, dueNanos), mayLackZone, nowNanos);
         if (reserve != null) {
+            // If the whole network has become slow, the reserve is no faster than the pipeline that seems late.
+            long minHedgeNanos = startNanos
+                    + Math.min(reserve.probe.getRoundTripNanos() * 3 / 2, PipelineHealth.DELAY_FACTOR * delayNanos);
+            if (nowNanos < minHedgeNanos) {
+                return Math.min(minHedgeNanos, deadlineNanos);
+            }
             LOG.debug("Hedging {} with {} after {} ms", newest.chunk, reserve, (nowNanos - startNanos) / 1_000_000);
             if (racers.size() > 1 && isSilent) {
                 // The newest racer had just answered a probe, so the writer's own link may have become slow.

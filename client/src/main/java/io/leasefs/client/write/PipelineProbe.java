@@ -11,6 +11,8 @@ final class PipelineProbe {
     /** The time from which the deadline for the answers counts. */
     private long roundTripStartNanos;
 
+    private long roundTripNanos;
+
     /** Returns whether to send a probe, because none was sent since {@code minSendNanos}. A repetition keeps the deadline. */
     boolean startProbe(long minSendNanos, long nowNanos, long transferNanos, long timeoutNanos) {
         if (sendNanos >= minSendNanos) {
@@ -55,6 +57,16 @@ final class PipelineProbe {
 
     long getRoundTripStartNanos() {
         return roundTripStartNanos;
+    }
+
+    /** Follows the last answer. */
+    void recordRoundTrip(long nowNanos) {
+        roundTripNanos = nowNanos - roundTripStartNanos;
+    }
+
+    /** Returns the time that the last complete probe took, or 0. */
+    long getRoundTripNanos() {
+        return roundTripNanos;
     }
 
     /** Returns the index of the first member without an answer. Those behind it may never have received the probe. */
