@@ -287,6 +287,10 @@ final class PacketSender {
                 racers.size() - 1, hasFlush && !isBulkStream, group.metadata.isLeaderAbsent() && !mayLackZone);
         boolean hasSuspect = newest.chunk.hasAnyMember(getSuspectIds());
         long dueNanos = startNanos + delayNanos / (hasSuspect ? PipelineHealth.DELAY_FACTOR : 1);
+        if (mayLackZone && hasFlush && !isBulkStream && racers.size() == 1) {
+            // The delay follows the disks of the recent past, which do not explain a missing answer to a probe.
+            dueNanos = Math.min(dueNanos, newest.chunk.probe.getDeadlineNanos());
+        }
         long probeNanos = Math.min(dueNanos, startNanos + health.getProbeDelayNanos() * (isBulkStream ? 8 : 1));
         if (nowNanos < probeNanos) {
             return Math.min(probeNanos, deadlineNanos);

@@ -107,6 +107,22 @@ class ZoneTest extends ScenarioFixture {
     }
 
     @Test
+    void flushesPromptlyWhenZoneFailsAfterOverloadOfAllDisks() throws IOException {
+        Recording recording = startRecording(100);
+        cluster.getChunkServers().forEach(server -> getDisk(server).setLatency(Duration.ofMillis(500), Duration.ofMillis(501)));
+        for (int index = 0; index < 10; index++) {
+            recording.flushBytes(100);
+        }
+        cluster.getChunkServers().forEach(server -> getDisk(server).setLatency(Duration.ofMillis(1), Duration.ofMillis(2)));
+        runForSeconds(30);
+        listChunkServers("zone-1").forEach(SimulatedNode::pauseProcess);
+
+        assertPromptFlush(recording);
+
+        cluster.getServers().forEach(SimulatedNode::resumeProcess);
+    }
+
+    @Test
     void movesChunksThatWereWrittenInOneZone() throws IOException {
         List<SimulatedChunkServer> otherServers = cluster.getChunkServers().stream()
                 .filter(server -> !server.getZone().equals("zone-1"))
