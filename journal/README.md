@@ -65,6 +65,8 @@ describes the code of its time, and some of the commits that it names are not in
 - [recovery-durability](recovery-durability.md): overlapping chunks, offline disks and damaged replicas
 - [lease-storms](lease-storms.md): 9,000 sessions that survive a pause, or expire together
 - [rebalancing](rebalancing.md): moving replicas to a new server
+- [zones](zones.md): buildings above racks, and standby chunks
+- [replica-sets](replica-sets.md): few servers share chunks, and how few
 - [maintenance-mode](maintenance-mode.md): restarting one failure domain at a time
 
 ## Metadata servers

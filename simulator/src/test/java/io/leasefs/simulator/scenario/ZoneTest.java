@@ -109,11 +109,13 @@ class ZoneTest extends ScenarioFixture {
     @Test
     void flushesPromptlyWhenZoneFailsAfterOverloadOfAllDisks() throws IOException {
         Recording recording = startRecording(100);
-        cluster.getChunkServers().forEach(server -> getDisk(server).setLatency(Duration.ofMillis(500), Duration.ofMillis(501)));
+        cluster.getChunkServers()
+                .forEach(server -> getDisk(server).setLatency(Duration.ofMillis(500), Duration.ofMillis(501)));
         for (int index = 0; index < 10; index++) {
             recording.flushBytes(100);
         }
-        cluster.getChunkServers().forEach(server -> getDisk(server).setLatency(Duration.ofMillis(1), Duration.ofMillis(2)));
+        cluster.getChunkServers()
+                .forEach(server -> getDisk(server).setLatency(Duration.ofMillis(1), Duration.ofMillis(2)));
         runForSeconds(30);
         listChunkServers("zone-1").forEach(SimulatedNode::pauseProcess);
 
