@@ -26,6 +26,7 @@ describes the code of its time, and some of the commits that it names are not in
 - [container-boundaries](container-boundaries.md): flush points at the boundaries of MPEG-TS, MP4 and Matroska
 - [classifying-input](classifying-input.md): a scanner that classifies every byte, and overlaps without predictions
 - [recorder](recorder.md): the spool, roll-over at key frames, and takeover
+- [ingest](ingest.md): cameras as a service: matching two receivers by key frames, a collapse under overload, and ffmpeg's limits
 - [recorder-state-machine](recorder-state-machine.md): files derived from raw input and arrival times, recorded continuity, and unparsed input
 
 ## Reading and interfaces

@@ -207,7 +207,7 @@ final class Receiver implements RecorderListener {
         status.setState(state)
                 .setContainer(input.getRequiredContainer())
                 .setBacklogBytes(recorderStatus.backlogBytes())
-                .setHasOverlap(state == IngestState.STANDBY && matchedKeyFrame != null);
+                .setHasOverlap(state == IngestState.STANDBY && matchedKeyFrame != null && !isOutdated);
         publishSnapshot();
     }
 

@@ -64,6 +64,10 @@ public final class IngestManager {
     private static final long UNSTABLE_PERIOD_NANOS = Duration.ofSeconds(15).toNanos();
 
     private static final long SERVER_RETENTION_NANOS = Duration.ofMinutes(10).toNanos();
+
+    /** A move that has failed is tried again in the next period. */
+    private static final long BALANCE_PERIOD_NANOS = Duration.ofMinutes(10).toNanos();
+
     private static final int MAX_PLANS_PER_TICK = 1000;
     private static final int MAX_MOVE_COUNT = 16;
     private static final int MAX_SERVER_COUNT = 10_000;
@@ -93,6 +97,11 @@ public final class IngestManager {
     private final Set<String> colocatedDirectories = new LinkedHashSet<>();
 
     private boolean hasServerJoined;
+
+    /** False until a server joins, a feed is assigned or a period has passed, so that a change of the leader moves no feed. */
+    private boolean mayRebalance;
+
+    private long nextBalancePeriodNanos = BALANCE_PERIOD_NANOS;
     private long termNonce;
     private long changeCount;
     private long lastTickNanoTime;
@@ -123,7 +132,10 @@ public final class IngestManager {
     public void recordHeartbeat(IngestHeartbeat heartbeat) throws LeaseFsException {
         IngestMember member = admitServer(heartbeat);
         long nowNanos = leader.getLeaseClockNanos();
+        boolean hasRestarted =
+                member.isLive && member.storageId != 0 && heartbeat.getVersion().getTermNonce() == 0;
         if (!member.isLive || member.storageId == 0) {
+            mayRebalance |= nowNanos > LEADER_SEARCH_TIMEOUT_NANOS;
             LOG.info("Ingest server {} is live", member.name);
             member.liveSinceNanos = nowNanos;
             hasServerJoined = true;
@@ -145,9 +157,11 @@ public final class IngestManager {
         member.drainBytes = heartbeat.getDrainBytes();
         member.isLive = true;
         member.deadlineNanos = nowNanos + SERVER_TIMEOUT_NANOS;
-        if (heartbeat.getVersion().getTermNonce() == 0) {
-            // The process is new, so the statuses are those of its predecessor.
-            resetStatuses(member);
+        if (hasRestarted) {
+            // Until the new process reports, its feeds count as failed, so that their second receivers store the frames
+            // of the gap now.
+            resetStatuses(member, IngestState.SERVER_SILENT);
+            changedDirectories.addAll(member.getStatuses().keySet());
         }
         for (ReceiverStatus status : heartbeat.getStatusesList()) {
             if (member.getStatuses().containsKey(status.getDirectory())) {
@@ -179,6 +193,11 @@ public final class IngestManager {
         boolean wasInterrupted = loop.getNanoTime() - lastTickNanoTime > MAX_TICK_INTERVAL_NANOS;
         lastTickNanoTime = loop.getNanoTime();
         membersByName.values().forEach(member -> checkDeadline(member, nowNanos, wasInterrupted));
+        if (nowNanos >= nextBalancePeriodNanos) {
+            nextBalancePeriodNanos = nowNanos + BALANCE_PERIOD_NANOS;
+            mayRebalance = true;
+            planner.forgetFailedMoves();
+        }
         if (nowNanos >= nextRetryNanos) {
             nextRetryNanos = nowNanos + RETRY_INTERVAL_NANOS;
             membersByName.values().removeIf(member -> isObsolete(member, nowNanos));
@@ -250,15 +269,16 @@ public final class IngestManager {
                     member.name,
                     member.getStatuses().size());
             member.isLive = false;
-            resetStatuses(member);
+            resetStatuses(member, IngestState.STARTING);
             // They precede any other work, such as a large import.
             member.getStatuses().keySet().forEach(changedDirectories::addFirst);
         }
     }
 
-    private static void resetStatuses(IngestMember member) {
+    private static void resetStatuses(IngestMember member, IngestState state) {
         List.copyOf(member.getStatuses().keySet())
-                .forEach(directory -> member.putStatus(directory, ReceiverStatus.getDefaultInstance()));
+                .forEach(directory -> member.putStatus(
+                        directory, ReceiverStatus.newBuilder().setState(state).build()));
     }
 
     private static boolean isObsolete(IngestMember member, long nowNanos) {
@@ -319,6 +339,7 @@ public final class IngestManager {
                 .toList();
         addedMembers.forEach(member -> member.proposedFeedCount++);
         proposedDirectories.add(directory);
+        mayRebalance = true;
         leader.proposeEdit(
                 Edit.newBuilder()
                         .setAssignFeed(
@@ -337,7 +358,7 @@ public final class IngestManager {
                 .filter(member -> member.isLive && member.storageId != 0 && !member.isStopping)
                 .max(Comparator.comparingDouble(member -> member.computeLoad(0)))
                 .orElse(null);
-        if (source == null || planner.getMoveCount() > 0 || !proposedDirectories.isEmpty()) {
+        if (source == null || !mayRebalance || planner.getMoveCount() > 0 || !proposedDirectories.isEmpty()) {
             return;
         }
         double movedWeight = 0;

@@ -58,13 +58,17 @@ final class ReceiverPlanner {
         return wakeUpNanos;
     }
 
-    /** Returns false if the feed is moving, or if a move from {@code source} has failed in this term. */
+    /** Returns false if the feed is moving, or if a move from {@code source} has failed recently. */
     boolean canMove(String directory, IngestMember source) {
         return !sourcesByDirectory.containsKey(directory) && !source.equals(unmovableSourcesByDirectory.get(directory));
     }
 
     void startMove(String directory, IngestMember source) {
         sourcesByDirectory.put(directory, source);
+    }
+
+    void forgetFailedMoves() {
+        unmovableSourcesByDirectory.clear();
     }
 
     void forgetFeed(String directory) {

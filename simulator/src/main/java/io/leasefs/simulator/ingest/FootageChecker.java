@@ -15,7 +15,7 @@ final class FootageChecker {
     private static final Duration MAX_FAILOVER_LOSS = Duration.ofSeconds(5);
 
     /** Beside the duration of a fault, the frames that its moves may store a second time. */
-    private static final Duration MAX_OVERLAP_PER_FAULT = Duration.ofSeconds(60);
+    private static final Duration MAX_OVERLAP_PER_FAULT = Duration.ofSeconds(20);
 
     private record PermittedLoss(int faultFrameNumber, int maxFrameCount) {}
 

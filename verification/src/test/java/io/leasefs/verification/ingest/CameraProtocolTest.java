@@ -69,6 +69,10 @@ class CameraProtocolTest extends IngestFixture {
         addFeed("/udp", url);
         waitForState("/udp", IngestState.RECORDING);
 
+        // The probe below must see only the first codec in this file.
+        waitUntil(
+                "the first file has the probed length",
+                () -> findLargestFile("/udp").length() > 100_000);
         encoder.destroyForcibly().waitFor();
         startEncoder(" -c:v mpeg2video -g 25 -b:v 2M" + output);
 
@@ -132,9 +136,14 @@ class CameraProtocolTest extends IngestFixture {
             Files.copy(content, file, StandardCopyOption.REPLACE_EXISTING);
         }
         assertThat(path).endsWith(extension);
-        assertThat(Clips.decodeFrames("-i " + file)).hasSizeGreaterThan(20).doesNotHaveDuplicates();
+        // ffmpeg's timestamps can step back at the first sender report of RTSP, which the decoder's own output would
+        // refuse.
+        assertThat(Clips.decodeFrames("-i " + file + " -an -vf setpts=N/TB"))
+                .hasSizeGreaterThan(20)
+                .doesNotHaveDuplicates();
         if (hasAudio) {
-            assertThat(Clips.runFfmpeg("-i " + file + " -map 0:a -f s16le -")).isNotEmpty();
+            assertThat(Clips.runFfmpeg("-i " + file + " -map 0:a -af asetpts=N/SR/TB -f s16le -"))
+                    .isNotEmpty();
         }
     }
 
