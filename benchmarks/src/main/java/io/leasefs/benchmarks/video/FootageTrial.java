@@ -1,5 +1,6 @@
 package io.leasefs.benchmarks.video;
 
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -35,6 +36,8 @@ import java.util.stream.Collectors;
 public final class FootageTrial {
     private static final Instant START = Instant.parse("2025-01-01T00:00:00Z");
     private static final int DAY_COUNT = 90;
+    private static final int WARM_UP_DAY_COUNT = 10;
+    private static final int WARM_UP_ROUND_COUNT = 5;
     private static final int REQUEST_COUNT = 40;
 
     /** One file in this many is closed by a lease recovery, so that its marks must be read. */
@@ -68,8 +71,8 @@ public final class FootageTrial {
 
     public Report writeFootage() throws IOException {
         CreateOptions options = CreateOptions.DEFAULT.withCreateParents(true);
-        for (int hour = 0; hour < 24 * DAY_COUNT; hour++) {
-            String path = "/footage/hourly/%02d/%02d.ts".formatted(hour / 24, hour % 24);
+        for (int hour = 0; hour < 24 * (DAY_COUNT + WARM_UP_DAY_COUNT); hour++) {
+            String path = "/footage/%s/%02d/%02d.ts".formatted(hour < 24 * DAY_COUNT ? "hourly" : "warm-up", hour / 24, hour % 24);
             LeaseFsOutputStream output = client.createFile(path, options);
             for (int endHour = hour; endHour <= hour + 1; endHour++) {
                 output.startPacket(new CaptureTime(
@@ -89,7 +92,16 @@ public final class FootageTrial {
                 .start()
                 .getInputStream()
                 .readAllBytes();
-        var writer = new RecordingWriter(client.createFile("/footage/day/a.ts", options), _ -> {}, () -> now);
+        recordFrames("/footage/day/a.ts", day);
+        recordFrames("/footage/short/a.ts", Arrays.copyOf(day, day.length / 50));
+        System.err.println("The file of 24 hours has "
+                + client.getStatus("/footage/day/a.ts").chunkCount() + " chunks");
+        return new FootageReport(List.of(), errors);
+    }
+
+    private void recordFrames(String path, byte[] day) throws IOException {
+        now = START;
+        var writer = new RecordingWriter(client.createFile(path, CreateOptions.DEFAULT.withCreateParents(true)), _ -> {}, () -> now);
         Container container = requireNonNull(Containers.parseHeader(ByteBuffer.wrap(day, 0, 32 << 10)));
         int writtenIndex = 0;
         int frameCount = 0;
@@ -100,9 +112,6 @@ public final class FootageTrial {
         }
         writer.write(ByteBuffer.wrap(day, writtenIndex, day.length - writtenIndex));
         writer.closeAtEnd();
-        System.err.println("The file of 24 hours has "
-                + client.getStatus("/footage/day/a.ts").chunkCount() + " chunks");
-        return new FootageReport(List.of(), errors);
     }
 
     public Report measureRequests() throws IOException, InterruptedException {
@@ -110,20 +119,22 @@ public final class FootageTrial {
         var random = new Random(1);
         try (HttpClient http =
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-            return new FootageReport(
-                    List.of(
-                            measureRequest(
+            // Other files warm up the JVMs, so that the first request meets only cold disks.
+            for (int count = 0; count < WARM_UP_ROUND_COUNT; count++) {
+                measureRequest(http, "warm-up", url + "/warm-up?timeline", () -> START.plus(Duration.ofDays(DAY_COUNT)), Duration.ofDays(WARM_UP_DAY_COUNT));
+                measureRequest(http, "warm-up", url + "/short?clip", () -> START.plusSeconds(random.nextInt(1500)), Duration.ofSeconds(10));
+            }
+            return new FootageReport(List.of(measureRequest(
+                                    http,
+                                    "timeline of a day",
+                                    url + "/hourly?timeline",
+                                    () -> START.plus(Duration.ofDays(random.nextInt(DAY_COUNT))),
+                                    Duration.ofDays(1)),measureRequest(
                                     http,
                                     "timeline of 90 days",
                                     url + "/hourly?timeline",
                                     () -> START,
                                     Duration.ofDays(DAY_COUNT)),
-                            measureRequest(
-                                    http,
-                                    "timeline of a day",
-                                    url + "/hourly?timeline",
-                                    () -> START.plus(Duration.ofDays(random.nextInt(DAY_COUNT))),
-                                    Duration.ofDays(1)),
                             measureRequest(
                                     http,
                                     "first byte of a clip",

@@ -14,12 +14,22 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a time in a run. Times rise with offsets, so it interpolates between the known marks. Each round reads the indexes of up to four
+ * Finds a time in a run. Times rise with offsets, so it interpolates between the known marks, and extrapolates from them. Each round reads the indexes of up to four
  * chunks at once, which are on different disks, and costs about one seek.
  */
 final class MarkSearch {
-    /** The two outer probes of a round are this fraction of the remaining range from the interpolated one. */
-    private static final int BRACKET_DIVISOR = 24;
+    /** The two outer probes of the first round are this fraction of the run from the interpolated one. */
+    private static final int BRACKET_DIVISOR = 8;
+
+    /** From this round on, a probe in the middle bounds the count of rounds. */
+    private static final int MIN_BISECTION_ROUND_COUNT = 3;
+
+    /** An end of the remaining range, and the bit rate of the chunk there, or 0. */
+    private record Bound(Cut cut, double bytesPerMilli) {
+        long extrapolateOffset(long timeMillis) {
+            return bytesPerMilli == 0 ? -1 : (long) (cut.offset() + (timeMillis - cut.timeMillis()) * bytesPerMilli);
+        }
+    }
 
     private MarkSearch() {}
 
@@ -65,60 +75,55 @@ final class MarkSearch {
     /** Returns an offset that divides the marks up to {@code timeMillis} from the later ones. */
     private static CompletableFuture<Long> findFirstOffsetAfter(Run run, long timeMillis) {
         return timeMillis < run.startMillis() || timeMillis >= run.endMillis()
-                ? CompletableFuture.completedFuture(
-                        timeMillis < run.startMillis() ? run.startOffset() : run.endOffset())
-                : narrowRange(run, timeMillis, run.getStart(), run.getEnd(), 0);
+                ? CompletableFuture.completedFuture(timeMillis < run.startMillis() ? run.startOffset() : run.endOffset())
+                : narrowRange(run, timeMillis, new Bound(run.getStart(), 0), new Bound(run.getEnd(), 0), 0);
     }
 
     /** The marks below {@code low} are not after {@code timeMillis}, and those from {@code high} on are. */
-    private static CompletableFuture<Long> narrowRange(Run run, long timeMillis, Cut low, Cut high, int roundCount) {
-        if (low.offset() >= high.offset()) {
-            return CompletableFuture.completedFuture(low.offset());
+    private static CompletableFuture<Long> narrowRange(Run run, long timeMillis, Bound low, Bound high, int roundCount) {
+        long startOffset = low.cut.offset();
+        long endOffset = high.cut.offset();
+        if (startOffset >= endOffset) {
+            return CompletableFuture.completedFuture(startOffset);
         }
-        long offset = interpolateOffset(low, high, timeMillis);
-        long rangeBytes = high.offset() - low.offset();
-        CompletableFuture<ChunkMarks> guess = readNextMarks(run, offset, offset, high.offset());
-        List<CompletableFuture<ChunkMarks>> probes = LongStream.of(
-                        offset - rangeBytes / BRACKET_DIVISOR,
-                        offset + rangeBytes / BRACKET_DIVISOR,
-                        roundCount == 0 ? -1 : low.offset() + rangeBytes / 2)
-                .filter(probe -> probe >= low.offset() && probe < high.offset())
-                .mapToObj(probe -> readNextMarks(run, probe, probe, high.offset()))
-                .collect(Collectors.toCollection(ArrayList::new));
-        probes.add(0, guess);
+        long offset = interpolateOffset(low.cut, high.cut, timeMillis);
+        long rangeBytes = endOffset - startOffset;
+        LongStream offsets = roundCount == 0
+                ? LongStream.of(offset, offset - rangeBytes / BRACKET_DIVISOR, offset + rangeBytes / BRACKET_DIVISOR)
+                : LongStream.of(offset, low.extrapolateOffset(timeMillis), high.extrapolateOffset(timeMillis),
+                        roundCount < MIN_BISECTION_ROUND_COUNT ? -1 : startOffset + rangeBytes / 2);
+        List<CompletableFuture<ChunkMarks>> probes = offsets.filter(probe -> probe >= startOffset && probe < endOffset)
+                .mapToObj(probe -> readNextMarks(run, probe, probe, endOffset))
+                .toList();
         return applyProbes(run, timeMillis, low, high, probes, roundCount);
     }
 
     /** Waits for a probe only while the earlier ones have not found the time. */
-    private static CompletableFuture<Long> applyProbes(
-            Run run, long timeMillis, Cut low, Cut high, List<CompletableFuture<ChunkMarks>> probes, int roundCount) {
-        if (probes.isEmpty() || low.offset() >= high.offset()) {
+    private static CompletableFuture<Long> applyProbes(Run run, long timeMillis, Bound low, Bound high, List<CompletableFuture<ChunkMarks>> probes, int roundCount) {
+        if (probes.isEmpty() || low.cut.offset() >= high.cut.offset()) {
             return narrowRange(run, timeMillis, low, high, roundCount + 1);
         }
         return probes.get(0).thenCompose(chunk -> {
-            Cut nextLow = low;
-            Cut nextHigh = high;
+            Bound nextLow = low;
+            Bound nextHigh = high;
             List<CaptureMark> marks = chunk.marks();
-            int laterIndex = (int) marks.stream()
-                    .takeWhile(mark -> mark.getEpochMillis() <= timeMillis)
-                    .count();
-            long divisionOffset = laterIndex == 0
-                    ? chunk.startOffset()
-                    : laterIndex == marks.size()
-                            ? chunk.endOffset()
-                            : marks.get(laterIndex).offset();
-            if (laterIndex > 0 && divisionOffset > low.offset()) {
-                nextLow = new Cut(divisionOffset, marks.get(laterIndex - 1).getEpochMillis());
+            int laterIndex = (int) marks.stream().takeWhile(mark -> mark.getEpochMillis() <= timeMillis).count();
+            long divisionOffset = laterIndex == 0 ? chunk.startOffset() : laterIndex == marks.size() ? chunk.endOffset() : marks.get(laterIndex).offset();
+            if (laterIndex > 0 && divisionOffset > low.cut.offset()) {
+                nextLow = new Bound(new Cut(divisionOffset, marks.get(laterIndex - 1).getEpochMillis()), computeBytesPerMilli(marks));
             }
-            if ((marks.isEmpty() || laterIndex < marks.size()) && divisionOffset < high.offset()) {
-                nextHigh = new Cut(
-                        divisionOffset,
-                        marks.isEmpty()
-                                ? high.timeMillis()
-                                : marks.get(laterIndex).getEpochMillis());
+            if ((marks.isEmpty() || laterIndex < marks.size()) && divisionOffset < high.cut.offset()) {
+                long laterMillis = marks.isEmpty() ? high.cut.timeMillis() : marks.get(laterIndex).getEpochMillis();
+                nextHigh = new Bound(new Cut(divisionOffset, laterMillis), computeBytesPerMilli(marks));
             }
             return applyProbes(run, timeMillis, nextLow, nextHigh, probes.subList(1, probes.size()), roundCount);
         });
+    }
+
+    /** Returns 0 if the marks span no time. */
+    private static double computeBytesPerMilli(List<CaptureMark> marks) {
+        long millis = marks.isEmpty() ? 0 : marks.get(marks.size() - 1).getEpochMillis() - marks.get(0).getEpochMillis();
+        return millis <= 0 ? 0 : (double) (marks.get(marks.size() - 1).offset() - marks.get(0).offset()) / millis;
     }
 
     /** Returns the marks of the first chunk from {@code offset} on that has any, and none if there is none below {@code endOffset}. */

@@ -252,6 +252,16 @@ class FootageTest {
     }
 
     @Test
+    void refusesClipAcrossChangeOfVideoCodecInTransportStream() throws Exception {
+        feed.recordFile(feed.encodeSource(Format.TS, 2, ""), 0);
+        feed.recordFile(feed.encodeSource(Format.TS, 2, " -c:v mpeg2video -sc_threshold 1e9"), 10);
+
+        assertThatThrownBy(() -> feed.footage.openClip(createRange(0, 20)))
+                .isInstanceOf(UnplayableFootageException.class)
+                .hasMessageContaining("the video changes");
+    }
+
+    @Test
     void followsFeedAcrossFiles() throws Exception {
         Source source = feed.encodeSource(Format.MP4, 4, "");
         double startSeconds = getSeconds(Instant.now()) - 3;

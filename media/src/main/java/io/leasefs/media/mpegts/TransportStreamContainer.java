@@ -1,5 +1,6 @@
 package io.leasefs.media.mpegts;
 
+import java.util.Set;
 import com.google.protobuf.ByteString;
 import io.leasefs.media.parser.Match;
 import io.leasefs.media.scan.ContainerFormat;
@@ -26,6 +27,8 @@ public final class TransportStreamContainer implements Container {
 
     final KeyFrameSearch search;
 
+    private final Set<String> videoStreams;
+
     /** Finds the first key frame of a range. */
     public interface KeyFrameSearch {
         /** Reads past that key frame, and returns its header and the bytes that were read from it on. They are empty without one. */
@@ -36,6 +39,15 @@ public final class TransportStreamContainer implements Container {
         this.layout = layout;
         this.header = header;
         this.search = search;
+        var tables = new ProgramTables(layout);
+        ByteBuffer packets = ByteBuffer.wrap(header.toByteArray());
+        for (int index = layout.prefixBytes; index < packets.limit(); index += layout.totalBytes) {
+            var packet = new TransportPacket(packets, index);
+            if (packet.getPayloadBytes() > 0) {
+                tables.addPacket(packet);
+            }
+        }
+        videoStreams = tables.describeVideoStreams();
     }
 
     /** Returns null unless {@code header}, the result of a scan, consists of transport packets. */
@@ -80,7 +92,12 @@ public final class TransportStreamContainer implements Container {
 
     @Override
     public @Nullable String findConflict(Container next) {
-        return ((TransportStreamContainer) next).layout == layout ? null : "the size of the transport packets changes";
+        var other = (TransportStreamContainer) next;
+        if (other.layout != layout) {
+            return "the size of the transport packets changes";
+        }
+        // Players keep the decoders of the first tables.
+        return videoStreams.containsAll(other.videoStreams) ? null : "the video changes from %s to %s".formatted(videoStreams, other.videoStreams);
     }
 
     @Override
