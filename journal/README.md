@@ -35,6 +35,7 @@ describes the code of its time, and some of the commits that it names are not in
 - [gateway](gateway.md): the HTTP library and its threads
 - [http-uploads](http-uploads.md): truncated ffmpeg segments, resumable uploads and manifests
 - [browser-playback](browser-playback.md): a segment index for long fragmented MP4, and signed links
+- [time-index](time-index.md): capture times, timelines, clips and playlists
 - [refused-segments](refused-segments.md): a manifest over segments that were refused
 - [entity-tags](entity-tags.md): tags that never repeat, downloads of growing files, and the order of S3 keys
 - [s3-api](s3-api.md): S3 signatures without a secret on the gateway

@@ -148,8 +148,8 @@ public final class BoundaryScanner {
         }
 
         @Override
-        public void markKeyFrame() {
-            timer.markKeyFrame();
+        public void markKeyFrame(long leadMillis) {
+            timer.markKeyFrame(leadMillis);
         }
 
         @Override

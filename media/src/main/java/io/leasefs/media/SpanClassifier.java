@@ -244,8 +244,8 @@ final class SpanClassifier implements ParserListener {
     }
 
     @Override
-    public void markKeyFrame() {
-        timer.markKeyFrame();
+    public void markKeyFrame(long leadMillis) {
+        timer.markKeyFrame(leadMillis);
     }
 
     @Override

@@ -7,7 +7,8 @@ package io.leasefs.protocol;
  * @param isKeyFrame whether a player can start at that byte
  * @param isDiscontinuity whether that byte does not continue the input of the previous capture time
  * @param isClockStep whether the clock has gone back, so that other footage can have the same times
- * @param precedesKeyFrame whether a key frame is expected at the next byte, which makes a flush there the end of a segment
+ * @param precedesKeyFrame whether a key frame is expected at the next byte, which makes a flush there the end of a segment.
+ *     With {@code isKeyFrame}: the key frame and its time lie inside the fragment or cluster that starts at that byte.
  */
 public record CaptureTime(
         long epochMicros, boolean isKeyFrame, boolean isDiscontinuity, boolean isClockStep, boolean precedesKeyFrame) {

@@ -1,14 +1,24 @@
 package io.leasefs.client.playback;
 
+import io.leasefs.protocol.CaptureTime;
 import io.leasefs.protocol.CaptureMark;
 import org.jspecify.annotations.Nullable;
 
-/** An offset at which a range of a file can start or end, and its capture time. */
-record Cut(long offset, long timeMillis) {
+/**
+ * An offset at which a range of a file can start or end, and its capture time.
+ *
+ * @param hasLeadingFrames other frames lie between the offset and the key frame with that time
+ */
+record Cut(long offset, long timeMillis, boolean hasLeadingFrames) {
+    Cut(long offset, long timeMillis) {
+        this(offset, timeMillis, false);
+    }
+
     /** Returns the cut before a key frame that {@code mark} stands for, or null. */
     static @Nullable Cut fromMark(CaptureMark mark) {
-        return mark.time().isKeyFrame() || mark.time().precedesKeyFrame()
-                ? new Cut(mark.offset() + (mark.time().isKeyFrame() ? 0 : 1), mark.getEpochMillis())
+        CaptureTime time = mark.time();
+        return time.isKeyFrame() || time.precedesKeyFrame()
+                ? new Cut(mark.offset() + (time.isKeyFrame() ? 0 : 1), mark.getEpochMillis(), time.isKeyFrame() && time.precedesKeyFrame())
                 : null;
     }
 }

@@ -59,6 +59,9 @@ final class MarkSearch {
         return findFirstOffsetAfter(run, timeMillis - 1)
                 .thenCompose(offset -> findCut(run, offset, true, Cut::fromMark)
                         .thenApply(after -> after.orElse(run.getEnd()))
+.thenCompose(after -> after.hasLeadingFrames()
+        ? findCut(run, after.offset() + 1, true, Cut::fromMark).thenApply(next -> next.orElse(run.getEnd()))
+        : CompletableFuture.completedFuture(after))
                         .thenCompose(after -> after.timeMillis() <= maxMillis
                                 ? CompletableFuture.completedFuture(after)
                                 : findCut(run, offset, false, Cut::fromMark)

@@ -1,17 +1,15 @@
 package io.leasefs.client.playback;
 
+import io.leasefs.media.time.CaptureTimer;
 /**
  * The part of a run that a clip or playlist uses. It is not empty.
  *
  * @param isContinuation its frames follow those of the previous piece, so it need not start with a key frame
  */
 record Piece(Run run, Cut start, Cut end, boolean isContinuation) {
-    /** The service description, association and map tables, in the largest packets. */
-    private static final int MAX_TABLE_BYTES = 3 * 204;
-
     /** A file of MPEG-TS can end with the tables of the next key frame, which have that frame's mark. */
     static boolean hasOnlyTables(Cut start, Cut end) {
-        return end.timeMillis() <= start.timeMillis() && end.offset() - start.offset() <= MAX_TABLE_BYTES;
+        return end.timeMillis() <= start.timeMillis() && end.offset() - start.offset() <= CaptureTimer.PROGRAM_TABLE_BYTES;
     }
 
     Run toRun() {

@@ -24,10 +24,14 @@ final class PiecePlanner {
 
     private PiecePlanner() {}
 
-    /** No piece has a frame outside {@code limit}, which encloses {@code range}. */
-    static List<Piece> planPieces(List<Run> runs, TimeRange range, TimeRange limit) throws IOException {
+    /**
+     * No piece has a frame outside {@code limit}, which encloses {@code range}.
+     *
+     * @param isFollowing the earlier of two runs has been written to its end, so the later one repeats as little as possible
+     */
+    static List<Piece> planPieces(List<Run> runs, TimeRange range, TimeRange limit, boolean isFollowing) throws IOException {
         long toMillis = range.end().toEpochMilli();
-        List<Selection> selections = selectRuns(runs, range.start().toEpochMilli(), toMillis);
+        List<Selection> selections = selectRuns(runs, range.start().toEpochMilli(), toMillis, isFollowing);
         if (selections.isEmpty()) {
             return List.of();
         }
@@ -81,7 +85,7 @@ final class PiecePlanner {
                 : MarkSearch.findStart(run, selection.fromMillis, minMillis);
     }
 
-    private static List<Selection> selectRuns(List<Run> runs, long fromMillis, long toMillis) {
+    private static List<Selection> selectRuns(List<Run> runs, long fromMillis, long toMillis, boolean isFollowing) {
         var selections = new ArrayList<Selection>();
         Run previous = null;
         // The sort is stable, so runs with equal times stay in the order of their recording.
@@ -102,8 +106,8 @@ final class PiecePlanner {
                                 : !run.isDiscontinuity()
                                         && run.startMillis() <= previous.endMillis() + Run.JOIN_TOLERANCE_MILLIS);
                 selections.add(new Selection(run, fromMillis, false, isContinuation));
-            } else if (run.endMillis() > previous.endMillis() + SKEW_MILLIS && previous.endMillis() < toMillis) {
-                selections.add(new Selection(run, previous.endMillis() + SKEW_MILLIS, true, false));
+            } else if (run.endMillis() > previous.endMillis() + 2 * ROUNDING_MILLIS && previous.endMillis() < toMillis) {
+                selections.add(new Selection(run, isFollowing ? previous.endMillis() + SKEW_MILLIS : Math.max(fromMillis, previous.endMillis() - SKEW_MILLIS), true, false));
             } else {
                 continue;
             }

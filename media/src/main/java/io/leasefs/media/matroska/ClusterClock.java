@@ -16,6 +16,7 @@ final class ClusterClock {
     private long stepMillis;
     private long clusterMillis;
     private long lastClusterMillis;
+    private long leadMillis;
     private int blockCount;
     private boolean lacksFirstStep;
 
@@ -41,7 +42,13 @@ final class ClusterClock {
         maxMillis = isJump ? millis : Math.max(maxMillis, millis);
         stepMillis = isJump ? 0 : Math.max(0, step);
         clusterMillis += stepMillis;
+        leadMillis = blockCount == 1 ? 0 : leadMillis + stepMillis;
         return isJump ? Continuity.JUMP : Continuity.CONTINUOUS;
+    }
+
+    /** Returns the time from the first block of the cluster to the last one. */
+    long getLeadMillis() {
+        return leadMillis;
     }
 
     long getStepMillis() {

@@ -338,7 +338,7 @@ public final class MatroskaParser extends ElementParser {
                     continuity));
         }
         if (isKeyFrame) {
-            listener.markKeyFrame();
+            listener.markKeyFrame(isBuffered ? clock.getLeadMillis() : 0);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.leasefs.media.mp4;
 
+import java.util.Objects;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -294,9 +295,8 @@ public final class FragmentedMp4Parser extends ElementParser {
                 tracks.get(0).hasStartTime() && Math.abs(step) > maxTicks
                         ? Continuity.JUMP
                         : hasPause ? Continuity.INNER_PAUSE : Continuity.CONTINUOUS));
-        if (tracks.stream().anyMatch(track -> track.findFirstKeyFrame() != null)) {
-            listener.markKeyFrame();
-        }
+        tracks.stream().map(TrackFragment::findFirstKeyFrame).filter(Objects::nonNull).findFirst().ifPresent(sample ->
+                listener.markKeyFrame((long) Math.min(MAX_BUFFERED_MILLIS, Math.max(0, (sample.time() - tracks.get(0).getStartTime()) * 1000.0 / timescale))));
     }
 
     /** A resumed upload continues a stream whose header is unknown. Muxers give the video the first track. */
@@ -311,8 +311,9 @@ public final class FragmentedMp4Parser extends ElementParser {
                         true,
                         Continuity.CONTINUOUS));
             }
-            if (track.findFirstKeyFrame() != null) {
-                listener.markKeyFrame();
+            Sample keyFrame = track.findFirstKeyFrame();
+if (keyFrame != null) {
+listener.markKeyFrame(keyFrame.sampleIndex() * ASSUMED_FRAME_MILLIS);
             }
         }
     }

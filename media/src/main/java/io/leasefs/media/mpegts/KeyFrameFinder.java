@@ -165,7 +165,7 @@ final class KeyFrameFinder {
                                             track.codec,
                                             track.framePrefix.duplicate().flip())
                                     .isKeyFrame())) {
-                listener.markKeyFrame();
+                listener.markKeyFrame(0);
             }
         }
     }
@@ -196,7 +196,7 @@ final class KeyFrameFinder {
                                     .formatted(pid)));
         }
         if (isKeyFrame && frame.isPrimary) {
-            listener.markKeyFrame();
+            listener.markKeyFrame(0);
         }
         if (isKeyFrame && frame.isPrimary && !frame.tablePackets.isEmpty()) {
             boolean needsCopy = !ownParameterSets.keySet().containsAll(track.parameterSetsByType.keySet());
@@ -249,7 +249,7 @@ final class KeyFrameFinder {
                 false,
                 step < -MAX_REORDERING_TICKS || step > MAX_PAUSE_TICKS ? Continuity.JUMP : Continuity.CONTINUOUS));
         if (startsAtTables) {
-            listener.markKeyFrame();
+            listener.markKeyFrame(0);
         }
     }
 

@@ -56,7 +56,7 @@ public interface ParserListener {
     default void startPrimaryFrame(PrimaryFrame frame) {}
 
     /** The last {@link #startPrimaryFrame} has a key frame. Also reported without {@link #needsKeyFrames}, and early in a large frame. */
-    default void markKeyFrame() {}
+    default void markKeyFrame(long leadMillis) {}
 
     /** See {@link io.leasefs.media.time.CaptureTimer#correctDuration}. */
     default void correctDuration(long durationMillis) {}

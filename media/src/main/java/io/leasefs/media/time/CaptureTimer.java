@@ -19,7 +19,7 @@ public final class CaptureTimer {
     /** A longer interval between two frames is a gap. The clock steps if it goes back by more. */
     public static final long MAX_PAUSE_MILLIS = 2000;
 
-    /** A key frame gets no mark within both of these distances of the last one, as in MJPEG. */
+    /** Dense key frames, as in MJPEG, get one mark per multiple of this time, so that two receivers mark the same ones. */
     private static final long MIN_KEY_FRAME_DISTANCE_MILLIS = 400;
 
     private static final long MIN_KEY_FRAME_DISTANCE_BYTES = 1 << 20;
@@ -27,6 +27,9 @@ public final class CaptureTimer {
 
     /** Program tables of at most this size can lie between the end of a file and the frame after it. */
     public static final int MAX_TABLE_BYTES = 4 << 10;
+
+    /** The service description, association and map tables, in the largest transport packets. */
+    public static final int PROGRAM_TABLE_BYTES = 3 * 204;
 
     private record OffsetTime(long offset, long timeMillis) {}
 
@@ -37,6 +40,7 @@ public final class CaptureTimer {
     private final Deque<OffsetTime> frames = new ArrayDeque<>();
 
     private @Nullable TimeMark lastKeyMark;
+    private @Nullable TimeMark lastEndMark;
     private long mediaMillisSinceKeyMark;
     private @Nullable InitialBurst burst;
 
@@ -164,21 +168,21 @@ public final class CaptureTimer {
         }
     }
 
-    /** The last frame or fragment has a key frame. A repeated call has no effect. */
-    public void markKeyFrame() {
+    /** The last frame or fragment has a key frame, {@code leadMillis} after its start. A repeated call has no effect. */
+    public void markKeyFrame(long leadMillis) {
         if (frameOffset < 0 || hasKeyFrame) {
             return;
         }
         hasKeyFrame = true;
         keyFragmentCount = Math.min(keyFragmentCount + 1, MAX_RECENT_COUNT);
         if (isKeyMarkRequired
-                || mediaMillisSinceKeyMark >= MIN_KEY_FRAME_DISTANCE_MILLIS
+                || mediaMillisSinceKeyMark > MIN_KEY_FRAME_DISTANCE_MILLIS
                 || lastKeyMark == null
-                || frameStartMillis - lastKeyMark.timeMillis() >= MIN_KEY_FRAME_DISTANCE_MILLIS
+                || frameStartMillis / MIN_KEY_FRAME_DISTANCE_MILLIS != lastKeyMark.timeMillis() / MIN_KEY_FRAME_DISTANCE_MILLIS
                 || frameOffset - lastKeyMark.offset() >= MIN_KEY_FRAME_DISTANCE_BYTES) {
             // The frames between a step and its first key frame may go to no file, so that key frame repeats the flag.
             boolean isDiscontinuity = isClockStepPending || marksByOffset.containsKey(frameOffset);
-            lastKeyMark = new TimeMark(frameOffset, frameStartMillis, true, isDiscontinuity, isClockStepPending, false);
+            lastKeyMark = new TimeMark(frameOffset, Math.min(frameEndMillis, frameStartMillis + leadMillis), true, isDiscontinuity, isClockStepPending, leadMillis > 0);
             marksByOffset.put(frameOffset, lastKeyMark);
             isKeyMarkRequired = false;
             mediaMillisSinceKeyMark = 0;
@@ -204,17 +208,26 @@ public final class CaptureTimer {
             return null;
         }
         TimeMark mark = entry.getValue();
-        return new TimeMark(offset, mark.timeMillis(), true, mark.isDiscontinuity(), mark.isClockStep(), false);
+        boolean isOwnMark = mark.isKeyFrame() && !mark.precedesKeyFrame() && offset - mark.offset() <= PROGRAM_TABLE_BYTES;
+        // A key frame without a mark of its own starts where the previous file has ended. Otherwise the two would seem to overlap.
+        return isOwnMark || lastEndMark == null || lastEndMark.offset() < offset - 1
+                ? new TimeMark(offset, mark.timeMillis(), true, mark.isDiscontinuity(), mark.isClockStep(), false)
+                : new TimeMark(offset, lastEndMark.timeMillis(), true, false, false, false);
     }
 
     /** Returns the mark for the last byte before the boundary {@code endOffset}, or null if no frame precedes it. */
     public @Nullable TimeMark findEndMark(long endOffset) {
+        lastEndMark = computeEndMark(endOffset);
+        return lastEndMark;
+    }
+
+    private @Nullable TimeMark computeEndMark(long endOffset) {
         Map.Entry<Long, TimeMark> previous = marksByOffset.lowerEntry(endOffset);
         if (previous == null || previous.getKey() == endOffset - 1) {
             return previous == null ? null : previous.getValue();
         }
         Map.Entry<Long, TimeMark> next = marksByOffset.ceilingEntry(endOffset);
-        if (next != null && !next.getValue().isDiscontinuity()) {
+        if (next != null && !next.getValue().isDiscontinuity() && !next.getValue().precedesKeyFrame()) {
             boolean isKeyFrame = next.getValue().isKeyFrame();
             if (next.getKey() - endOffset <= (isKeyFrame ? 0 : MAX_TABLE_BYTES)) {
                 return new TimeMark(endOffset - 1, next.getValue().timeMillis(), isKeyFrame);
@@ -279,7 +292,7 @@ public final class CaptureTimer {
     }
 
     private void addEndMark(long endOffset) {
-        TimeMark mark = findEndMark(endOffset);
+        TimeMark mark = computeEndMark(endOffset);
         if (mark != null) {
             marksByOffset.putIfAbsent(mark.offset(), new TimeMark(mark.offset(), mark.timeMillis(), false));
         }

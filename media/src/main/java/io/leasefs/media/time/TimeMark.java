@@ -5,7 +5,8 @@ package io.leasefs.media.time;
  *
  * @param isDiscontinuity the byte does not continue the frames before it
  * @param isClockStep the clock has gone back since the previous key frame
- * @param precedesKeyFrame a key frame is expected at the next byte
+ * @param precedesKeyFrame a key frame is expected at the next byte. With {@code isKeyFrame}: the key frame and its time lie inside the
+ *     fragment or cluster that starts at this byte.
  */
 public record TimeMark(
         long offset,

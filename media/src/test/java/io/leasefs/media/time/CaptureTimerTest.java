@@ -60,7 +60,7 @@ class CaptureTimerTest {
             timer.addArrival(100L * index, START_MILLIS + arrivalMillis.applyAsInt(index));
             timer.startFrame(new PrimaryFrame(100L * index, 0, 40, false, Continuity.CONTINUOUS));
             if (index % 25 == 0) {
-                timer.markKeyFrame();
+                timer.markKeyFrame(0);
             }
         }
     }
