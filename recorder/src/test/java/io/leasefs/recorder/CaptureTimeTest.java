@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The capture times in a recorder's files, which are those of the frames' arrival whatever happens to the upload. */
 class CaptureTimeTest extends SimulatedRecorder {
     @ParameterizedTest
-    @ValueSource(strings = {"none", "outage", "restart", "lease", "stall"})
+    @ValueSource(strings = {"none", "outage", "restart", "lease", "stall", "stall restart"})
     void storesArrivalOfEachKeyFrame(String fault) throws Exception {
         byte[] clip = Clips.encodeClip(CLIP_SECONDS, Clips.H264_AND_AAC + " -sc_threshold 0" + Clips.MPEG_TS);
         var offsets = new ArrayList<>(Clips.findVideoFrames(clip));
@@ -23,8 +23,11 @@ class CaptureTimeTest extends SimulatedRecorder {
         offsets.add(clip.length);
         cluster.runFor(Duration.ofSeconds(1));
         for (int index = 0; index < STEP_COUNT; index++) {
-            if (fault.equals("stall") && (index == 60 || index == 160)) {
+            if (fault.startsWith("stall") && (index == 60 || index == 160)) {
                 if (index == 60) {
+                    if (fault.endsWith("restart")) {
+                        startOutage();
+                    }
                     host.node.getHost().pauseProcess();
                 } else {
                     host.node.getHost().resumeProcess();
@@ -36,7 +39,7 @@ class CaptureTimeTest extends SimulatedRecorder {
                     ByteString.copyFrom(clip, offsets.get(index), offsets.get(index + 1) - offsets.get(index)));
             cluster.runFor(STEP_DURATION);
         }
-        if (fault.equals("restart")) {
+        if (fault.endsWith("restart")) {
             restartRecorder();
         }
         cluster.runFor(Duration.ofSeconds(fault.equals("lease") ? 120 : 1));

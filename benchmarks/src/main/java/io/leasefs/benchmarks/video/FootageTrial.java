@@ -1,6 +1,5 @@
 package io.leasefs.benchmarks.video;
 
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -26,6 +25,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -72,7 +72,8 @@ public final class FootageTrial {
     public Report writeFootage() throws IOException {
         CreateOptions options = CreateOptions.DEFAULT.withCreateParents(true);
         for (int hour = 0; hour < 24 * (DAY_COUNT + WARM_UP_DAY_COUNT); hour++) {
-            String path = "/footage/%s/%02d/%02d.ts".formatted(hour < 24 * DAY_COUNT ? "hourly" : "warm-up", hour / 24, hour % 24);
+            String path = "/footage/%s/%02d/%02d.ts"
+                    .formatted(hour < 24 * DAY_COUNT ? "hourly" : "warm-up", hour / 24, hour % 24);
             LeaseFsOutputStream output = client.createFile(path, options);
             for (int endHour = hour; endHour <= hour + 1; endHour++) {
                 output.startPacket(new CaptureTime(
@@ -101,7 +102,8 @@ public final class FootageTrial {
 
     private void recordFrames(String path, byte[] day) throws IOException {
         now = START;
-        var writer = new RecordingWriter(client.createFile(path, CreateOptions.DEFAULT.withCreateParents(true)), _ -> {}, () -> now);
+        var writer = new RecordingWriter(
+                client.createFile(path, CreateOptions.DEFAULT.withCreateParents(true)), _ -> {}, () -> now);
         Container container = requireNonNull(Containers.parseHeader(ByteBuffer.wrap(day, 0, 32 << 10)));
         int writtenIndex = 0;
         int frameCount = 0;
@@ -121,15 +123,28 @@ public final class FootageTrial {
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
             // Other files warm up the JVMs, so that the first request meets only cold disks.
             for (int count = 0; count < WARM_UP_ROUND_COUNT; count++) {
-                measureRequest(http, "warm-up", url + "/warm-up?timeline", () -> START.plus(Duration.ofDays(DAY_COUNT)), Duration.ofDays(WARM_UP_DAY_COUNT));
-                measureRequest(http, "warm-up", url + "/short?clip", () -> START.plusSeconds(random.nextInt(1500)), Duration.ofSeconds(10));
+                measureRequest(
+                        http,
+                        "warm-up",
+                        url + "/warm-up?timeline",
+                        () -> START.plus(Duration.ofDays(DAY_COUNT)),
+                        Duration.ofDays(WARM_UP_DAY_COUNT));
+                measureRequest(
+                        http,
+                        "warm-up",
+                        url + "/short?clip",
+                        () -> START.plusSeconds(random.nextInt(1500)),
+                        Duration.ofSeconds(10));
             }
-            return new FootageReport(List.of(measureRequest(
+            return new FootageReport(
+                    List.of(
+                            measureRequest(
                                     http,
                                     "timeline of a day",
                                     url + "/hourly?timeline",
                                     () -> START.plus(Duration.ofDays(random.nextInt(DAY_COUNT))),
-                                    Duration.ofDays(1)),measureRequest(
+                                    Duration.ofDays(1)),
+                            measureRequest(
                                     http,
                                     "timeline of 90 days",
                                     url + "/hourly?timeline",

@@ -1,7 +1,7 @@
 package io.leasefs.client.playback;
 
-import io.leasefs.protocol.CaptureTime;
 import io.leasefs.protocol.CaptureMark;
+import io.leasefs.protocol.CaptureTime;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +18,10 @@ record Cut(long offset, long timeMillis, boolean hasLeadingFrames) {
     static @Nullable Cut fromMark(CaptureMark mark) {
         CaptureTime time = mark.time();
         return time.isKeyFrame() || time.precedesKeyFrame()
-                ? new Cut(mark.offset() + (time.isKeyFrame() ? 0 : 1), mark.getEpochMillis(), time.isKeyFrame() && time.precedesKeyFrame())
+                ? new Cut(
+                        mark.offset() + (time.isKeyFrame() ? 0 : 1),
+                        mark.getEpochMillis(),
+                        time.isKeyFrame() && time.precedesKeyFrame())
                 : null;
     }
 }

@@ -131,7 +131,8 @@ public final class Footage {
             try (RunCatalog catalog = loadRuns(range, false)) {
                 Piece piece = fileId == 0
                         ? findNewestPiece(catalog, range)
-                        : findNextPiece(PiecePlanner.planPieces(catalog.getRuns(), range, limit, true), fileId, fromMillis);
+                        : findNextPiece(
+                                PiecePlanner.planPieces(catalog.getRuns(), range, limit, true), fileId, fromMillis);
                 if (piece != null) {
                     writer.writePiece(piece, true);
                     fileId = piece.run().file().getFileId();
@@ -197,6 +198,8 @@ public final class Footage {
 
     private List<Piece> planPieces(RunCatalog catalog, TimeRange range) throws IOException {
         TimeRange times = range.clampTo(limit);
-        return times.getDuration().isZero() ? List.of() : PiecePlanner.planPieces(catalog.getRuns(), times, limit, false);
+        return times.getDuration().isZero()
+                ? List.of()
+                : PiecePlanner.planPieces(catalog.getRuns(), times, limit, false);
     }
 }

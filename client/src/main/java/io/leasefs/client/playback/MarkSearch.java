@@ -4,12 +4,10 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import io.leasefs.client.playback.Recording.ChunkMarks;
 import io.leasefs.protocol.CaptureMark;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,9 +57,10 @@ final class MarkSearch {
         return findFirstOffsetAfter(run, timeMillis - 1)
                 .thenCompose(offset -> findCut(run, offset, true, Cut::fromMark)
                         .thenApply(after -> after.orElse(run.getEnd()))
-.thenCompose(after -> after.hasLeadingFrames()
-        ? findCut(run, after.offset() + 1, true, Cut::fromMark).thenApply(next -> next.orElse(run.getEnd()))
-        : CompletableFuture.completedFuture(after))
+                        .thenCompose(after -> after.hasLeadingFrames()
+                                ? findCut(run, after.offset() + 1, true, Cut::fromMark)
+                                        .thenApply(next -> next.orElse(run.getEnd()))
+                                : CompletableFuture.completedFuture(after))
                         .thenCompose(after -> after.timeMillis() <= maxMillis
                                 ? CompletableFuture.completedFuture(after)
                                 : findCut(run, offset, false, Cut::fromMark)
@@ -78,12 +77,14 @@ final class MarkSearch {
     /** Returns an offset that divides the marks up to {@code timeMillis} from the later ones. */
     private static CompletableFuture<Long> findFirstOffsetAfter(Run run, long timeMillis) {
         return timeMillis < run.startMillis() || timeMillis >= run.endMillis()
-                ? CompletableFuture.completedFuture(timeMillis < run.startMillis() ? run.startOffset() : run.endOffset())
+                ? CompletableFuture.completedFuture(
+                        timeMillis < run.startMillis() ? run.startOffset() : run.endOffset())
                 : narrowRange(run, timeMillis, new Bound(run.getStart(), 0), new Bound(run.getEnd(), 0), 0);
     }
 
     /** The marks below {@code low} are not after {@code timeMillis}, and those from {@code high} on are. */
-    private static CompletableFuture<Long> narrowRange(Run run, long timeMillis, Bound low, Bound high, int roundCount) {
+    private static CompletableFuture<Long> narrowRange(
+            Run run, long timeMillis, Bound low, Bound high, int roundCount) {
         long startOffset = low.cut.offset();
         long endOffset = high.cut.offset();
         if (startOffset >= endOffset) {
@@ -93,7 +94,10 @@ final class MarkSearch {
         long rangeBytes = endOffset - startOffset;
         LongStream offsets = roundCount == 0
                 ? LongStream.of(offset, offset - rangeBytes / BRACKET_DIVISOR, offset + rangeBytes / BRACKET_DIVISOR)
-                : LongStream.of(offset, low.extrapolateOffset(timeMillis), high.extrapolateOffset(timeMillis),
+                : LongStream.of(
+                        offset,
+                        low.extrapolateOffset(timeMillis),
+                        high.extrapolateOffset(timeMillis),
                         roundCount < MIN_BISECTION_ROUND_COUNT ? -1 : startOffset + rangeBytes / 2);
         List<CompletableFuture<ChunkMarks>> probes = offsets.filter(probe -> probe >= startOffset && probe < endOffset)
                 .mapToObj(probe -> readNextMarks(run, probe, probe, endOffset))
@@ -102,7 +106,13 @@ final class MarkSearch {
     }
 
     /** Waits for a probe only while the earlier ones have not found the time. */
-    private static CompletableFuture<Long> applyProbes(Run run, long timeMillis, Bound low, Bound high, List<CompletableFuture<ChunkMarks>> probes, int roundCount) {
+    private static CompletableFuture<Long> applyProbes(
+            Run run,
+            long timeMillis,
+            Bound low,
+            Bound high,
+            List<CompletableFuture<ChunkMarks>> probes,
+            int roundCount) {
         if (probes.isEmpty() || low.cut.offset() >= high.cut.offset()) {
             return narrowRange(run, timeMillis, low, high, roundCount + 1);
         }
@@ -110,13 +120,23 @@ final class MarkSearch {
             Bound nextLow = low;
             Bound nextHigh = high;
             List<CaptureMark> marks = chunk.marks();
-            int laterIndex = (int) marks.stream().takeWhile(mark -> mark.getEpochMillis() <= timeMillis).count();
-            long divisionOffset = laterIndex == 0 ? chunk.startOffset() : laterIndex == marks.size() ? chunk.endOffset() : marks.get(laterIndex).offset();
+            int laterIndex = (int) marks.stream()
+                    .takeWhile(mark -> mark.getEpochMillis() <= timeMillis)
+                    .count();
+            long divisionOffset = laterIndex == 0
+                    ? chunk.startOffset()
+                    : laterIndex == marks.size()
+                            ? chunk.endOffset()
+                            : marks.get(laterIndex).offset();
             if (laterIndex > 0 && divisionOffset > low.cut.offset()) {
-                nextLow = new Bound(new Cut(divisionOffset, marks.get(laterIndex - 1).getEpochMillis()), computeBytesPerMilli(marks));
+                nextLow = new Bound(
+                        new Cut(divisionOffset, marks.get(laterIndex - 1).getEpochMillis()),
+                        computeBytesPerMilli(marks));
             }
             if ((marks.isEmpty() || laterIndex < marks.size()) && divisionOffset < high.cut.offset()) {
-                long laterMillis = marks.isEmpty() ? high.cut.timeMillis() : marks.get(laterIndex).getEpochMillis();
+                long laterMillis = marks.isEmpty()
+                        ? high.cut.timeMillis()
+                        : marks.get(laterIndex).getEpochMillis();
                 nextHigh = new Bound(new Cut(divisionOffset, laterMillis), computeBytesPerMilli(marks));
             }
             return applyProbes(run, timeMillis, nextLow, nextHigh, probes.subList(1, probes.size()), roundCount);
@@ -125,8 +145,12 @@ final class MarkSearch {
 
     /** Returns 0 if the marks span no time. */
     private static double computeBytesPerMilli(List<CaptureMark> marks) {
-        long millis = marks.isEmpty() ? 0 : marks.get(marks.size() - 1).getEpochMillis() - marks.get(0).getEpochMillis();
-        return millis <= 0 ? 0 : (double) (marks.get(marks.size() - 1).offset() - marks.get(0).offset()) / millis;
+        long millis = marks.isEmpty()
+                ? 0
+                : marks.get(marks.size() - 1).getEpochMillis() - marks.get(0).getEpochMillis();
+        return millis <= 0
+                ? 0
+                : (double) (marks.get(marks.size() - 1).offset() - marks.get(0).offset()) / millis;
     }
 
     /** Returns the marks of the first chunk from {@code offset} on that has any, and none if there is none below {@code endOffset}. */

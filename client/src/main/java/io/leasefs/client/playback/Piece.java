@@ -1,6 +1,7 @@
 package io.leasefs.client.playback;
 
 import io.leasefs.media.time.CaptureTimer;
+
 /**
  * The part of a run that a clip or playlist uses. It is not empty.
  *
@@ -9,7 +10,8 @@ import io.leasefs.media.time.CaptureTimer;
 record Piece(Run run, Cut start, Cut end, boolean isContinuation) {
     /** A file of MPEG-TS can end with the tables of the next key frame, which have that frame's mark. */
     static boolean hasOnlyTables(Cut start, Cut end) {
-        return end.timeMillis() <= start.timeMillis() && end.offset() - start.offset() <= CaptureTimer.PROGRAM_TABLE_BYTES;
+        return end.timeMillis() <= start.timeMillis()
+                && end.offset() - start.offset() <= CaptureTimer.PROGRAM_TABLE_BYTES;
     }
 
     Run toRun() {

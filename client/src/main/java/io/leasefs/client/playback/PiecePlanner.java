@@ -29,7 +29,8 @@ final class PiecePlanner {
      *
      * @param isFollowing the earlier of two runs has been written to its end, so the later one repeats as little as possible
      */
-    static List<Piece> planPieces(List<Run> runs, TimeRange range, TimeRange limit, boolean isFollowing) throws IOException {
+    static List<Piece> planPieces(List<Run> runs, TimeRange range, TimeRange limit, boolean isFollowing)
+            throws IOException {
         long toMillis = range.end().toEpochMilli();
         List<Selection> selections = selectRuns(runs, range.start().toEpochMilli(), toMillis, isFollowing);
         if (selections.isEmpty()) {
@@ -106,8 +107,15 @@ final class PiecePlanner {
                                 : !run.isDiscontinuity()
                                         && run.startMillis() <= previous.endMillis() + Run.JOIN_TOLERANCE_MILLIS);
                 selections.add(new Selection(run, fromMillis, false, isContinuation));
-            } else if (run.endMillis() > previous.endMillis() + 2 * ROUNDING_MILLIS && previous.endMillis() < toMillis) {
-                selections.add(new Selection(run, isFollowing ? previous.endMillis() + SKEW_MILLIS : Math.max(fromMillis, previous.endMillis() - SKEW_MILLIS), true, false));
+            } else if (run.endMillis() > previous.endMillis() + 2 * ROUNDING_MILLIS
+                    && previous.endMillis() < toMillis) {
+                selections.add(new Selection(
+                        run,
+                        isFollowing
+                                ? previous.endMillis() + SKEW_MILLIS
+                                : Math.max(fromMillis, previous.endMillis() - SKEW_MILLIS),
+                        true,
+                        false));
             } else {
                 continue;
             }

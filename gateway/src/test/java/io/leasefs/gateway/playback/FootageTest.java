@@ -186,14 +186,22 @@ class FootageTest {
 
     @Test
     void losesNoFrameAtKeyFramesInsideFragments() throws Exception {
-        Source fragmented = feed.divideSource(Format.MP4, 9, Clips.runFfmpeg("-i " + Files.write(directory.resolve("source"), Clips.encodeClip(9,
-                Clips.H264_AND_AAC + " -an -sc_threshold 0 -g 40" + Clips.MPEG_TS)) + " -c copy -f mp4 -movflags empty_moov+default_base_moof -frag_duration 1000000 -"));
+        Source fragmented = feed.divideSource(
+                Format.MP4,
+                9,
+                Clips.runFfmpeg("-i "
+                        + Files.write(
+                                directory.resolve("source"),
+                                Clips.encodeClip(9, Clips.H264_AND_AAC + " -an -sc_threshold 0 -g 40" + Clips.MPEG_TS))
+                        + " -c copy -f mp4 -movflags empty_moov+default_base_moof -frag_duration 1000000 -"));
         Upload primary = feed.startUpload(fragmented);
         primary.writeSeconds(0, 6, 0);
         client.recoverLease(primary.filePath);
         feed.recordFile(fragmented, 0.03);
 
-        assertThat(decodeClip(3.1, 8)).startsWith(fragmented.frames().get(40)).containsAll(fragmented.frames().subList(40, 200));
+        assertThat(decodeClip(3.1, 8))
+                .startsWith(fragmented.frames().get(40))
+                .containsAll(fragmented.frames().subList(40, 200));
     }
 
     @Test

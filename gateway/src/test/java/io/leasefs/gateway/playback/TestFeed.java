@@ -73,7 +73,10 @@ public final class TestFeed {
     }
 
     public Source encodeSource(Format format, int seconds, String options) throws Exception {
-        return divideSource(format, seconds, Clips.encodeClip(seconds, Clips.H264_AND_AAC + " -sc_threshold 0" + options + format.options));
+        return divideSource(
+                format,
+                seconds,
+                Clips.encodeClip(seconds, Clips.H264_AND_AAC + " -sc_threshold 0" + options + format.options));
     }
 
     Source divideSource(Format format, int seconds, byte[] bytes) throws Exception {

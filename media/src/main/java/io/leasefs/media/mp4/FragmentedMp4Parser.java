@@ -1,6 +1,5 @@
 package io.leasefs.media.mp4;
 
-import java.util.Objects;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -20,6 +19,7 @@ import io.leasefs.media.time.Continuity;
 import io.leasefs.media.time.PrimaryFrame;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -295,8 +295,13 @@ public final class FragmentedMp4Parser extends ElementParser {
                 tracks.get(0).hasStartTime() && Math.abs(step) > maxTicks
                         ? Continuity.JUMP
                         : hasPause ? Continuity.INNER_PAUSE : Continuity.CONTINUOUS));
-        tracks.stream().map(TrackFragment::findFirstKeyFrame).filter(Objects::nonNull).findFirst().ifPresent(sample ->
-                listener.markKeyFrame((long) Math.min(MAX_BUFFERED_MILLIS, Math.max(0, (sample.time() - tracks.get(0).getStartTime()) * 1000.0 / timescale))));
+        tracks.stream()
+                .map(TrackFragment::findFirstKeyFrame)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .ifPresent(sample -> listener.markKeyFrame((long) Math.min(
+                        MAX_BUFFERED_MILLIS,
+                        Math.max(0, (sample.time() - tracks.get(0).getStartTime()) * 1000.0 / timescale))));
     }
 
     /** A resumed upload continues a stream whose header is unknown. Muxers give the video the first track. */
@@ -312,8 +317,8 @@ public final class FragmentedMp4Parser extends ElementParser {
                         Continuity.CONTINUOUS));
             }
             Sample keyFrame = track.findFirstKeyFrame();
-if (keyFrame != null) {
-listener.markKeyFrame(keyFrame.sampleIndex() * ASSUMED_FRAME_MILLIS);
+            if (keyFrame != null) {
+                listener.markKeyFrame(keyFrame.sampleIndex() * ASSUMED_FRAME_MILLIS);
             }
         }
     }

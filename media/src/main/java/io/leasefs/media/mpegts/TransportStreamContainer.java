@@ -1,6 +1,5 @@
 package io.leasefs.media.mpegts;
 
-import java.util.Set;
 import com.google.protobuf.ByteString;
 import io.leasefs.media.parser.Match;
 import io.leasefs.media.scan.ContainerFormat;
@@ -13,6 +12,7 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The start of a file of MPEG-TS. */
@@ -97,7 +97,9 @@ public final class TransportStreamContainer implements Container {
             return "the size of the transport packets changes";
         }
         // Players keep the decoders of the first tables.
-        return videoStreams.containsAll(other.videoStreams) ? null : "the video changes from %s to %s".formatted(videoStreams, other.videoStreams);
+        return videoStreams.containsAll(other.videoStreams)
+                ? null
+                : "the video changes from %s to %s".formatted(videoStreams, other.videoStreams);
     }
 
     @Override

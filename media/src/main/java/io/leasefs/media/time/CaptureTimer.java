@@ -178,11 +178,18 @@ public final class CaptureTimer {
         if (isKeyMarkRequired
                 || mediaMillisSinceKeyMark > MIN_KEY_FRAME_DISTANCE_MILLIS
                 || lastKeyMark == null
-                || frameStartMillis / MIN_KEY_FRAME_DISTANCE_MILLIS != lastKeyMark.timeMillis() / MIN_KEY_FRAME_DISTANCE_MILLIS
+                || frameStartMillis / MIN_KEY_FRAME_DISTANCE_MILLIS
+                        != lastKeyMark.timeMillis() / MIN_KEY_FRAME_DISTANCE_MILLIS
                 || frameOffset - lastKeyMark.offset() >= MIN_KEY_FRAME_DISTANCE_BYTES) {
             // The frames between a step and its first key frame may go to no file, so that key frame repeats the flag.
             boolean isDiscontinuity = isClockStepPending || marksByOffset.containsKey(frameOffset);
-            lastKeyMark = new TimeMark(frameOffset, Math.min(frameEndMillis, frameStartMillis + leadMillis), true, isDiscontinuity, isClockStepPending, leadMillis > 0);
+            lastKeyMark = new TimeMark(
+                    frameOffset,
+                    Math.min(frameEndMillis, frameStartMillis + leadMillis),
+                    true,
+                    isDiscontinuity,
+                    isClockStepPending,
+                    leadMillis > 0);
             marksByOffset.put(frameOffset, lastKeyMark);
             isKeyMarkRequired = false;
             mediaMillisSinceKeyMark = 0;
@@ -208,8 +215,10 @@ public final class CaptureTimer {
             return null;
         }
         TimeMark mark = entry.getValue();
-        boolean isOwnMark = mark.isKeyFrame() && !mark.precedesKeyFrame() && offset - mark.offset() <= PROGRAM_TABLE_BYTES;
-        // A key frame without a mark of its own starts where the previous file has ended. Otherwise the two would seem to overlap.
+        boolean isOwnMark =
+                mark.isKeyFrame() && !mark.precedesKeyFrame() && offset - mark.offset() <= PROGRAM_TABLE_BYTES;
+        // A key frame without a mark of its own starts where the previous file has ended. Otherwise the two would seem
+        // to overlap.
         return isOwnMark || lastEndMark == null || lastEndMark.offset() < offset - 1
                 ? new TimeMark(offset, mark.timeMillis(), true, mark.isDiscontinuity(), mark.isClockStep(), false)
                 : new TimeMark(offset, lastEndMark.timeMillis(), true, false, false, false);
@@ -227,7 +236,9 @@ public final class CaptureTimer {
             return previous == null ? null : previous.getValue();
         }
         Map.Entry<Long, TimeMark> next = marksByOffset.ceilingEntry(endOffset);
-        if (next != null && !next.getValue().isDiscontinuity() && !next.getValue().precedesKeyFrame()) {
+        if (next != null
+                && !next.getValue().isDiscontinuity()
+                && !next.getValue().precedesKeyFrame()) {
             boolean isKeyFrame = next.getValue().isKeyFrame();
             if (next.getKey() - endOffset <= (isKeyFrame ? 0 : MAX_TABLE_BYTES)) {
                 return new TimeMark(endOffset - 1, next.getValue().timeMillis(), isKeyFrame);

@@ -26,8 +26,8 @@ record CaptureSummary(long packedRun, ByteString encodedRuns) {
     private static final int CLOCK_STEP_FLAG = 2;
     private static final int NEEDS_MARKS_FLAG = 4;
 
-    /** Keeps the parts of {@code runs} below {@code length}. */
-    static CaptureSummary fromRuns(List<CaptureRun> runs, long length) {
+    /** Returns the parts of {@code runs} below {@code length}. */
+    static List<CaptureRun> truncateRuns(List<CaptureRun> runs, long length) {
         var keptRuns = new ArrayList<CaptureRun>();
         for (CaptureRun run : runs) {
             if (run.getEndOffset() <= length) {
@@ -37,6 +37,12 @@ record CaptureSummary(long packedRun, ByteString encodedRuns) {
                         run.toBuilder().setEndOffset(length).setNeedsMarks(true).build());
             }
         }
+        return keptRuns;
+    }
+
+    /** Keeps the parts of {@code runs} below {@code length}. */
+    static CaptureSummary fromRuns(List<CaptureRun> runs, long length) {
+        List<CaptureRun> keptRuns = truncateRuns(runs, length);
         if (keptRuns.isEmpty()) {
             return EMPTY;
         }

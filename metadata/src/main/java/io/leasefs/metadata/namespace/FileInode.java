@@ -262,8 +262,10 @@ public record FileInode(
     FileInode withContent(
             long timeMillis, long flushPoint, SealedExtents extents, @Nullable Lease lease, List<CaptureRun> newRuns) {
         List<CaptureRun> runs = listCaptureRuns();
-        runs.removeIf(run ->
-                !newRuns.isEmpty() && run.getEndOffset() > newRuns.getFirst().getStartOffset());
+        if (!newRuns.isEmpty()) {
+            // A merged run can cover bytes of an earlier lease too.
+            runs = CaptureSummary.truncateRuns(runs, newRuns.getFirst().getStartOffset());
+        }
         runs.addAll(newRuns);
         CaptureSummary summary = CaptureSummary.fromRuns(runs, flushPoint);
         return new FileInode(

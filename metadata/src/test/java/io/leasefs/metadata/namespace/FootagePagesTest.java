@@ -50,6 +50,24 @@ class FootagePagesTest {
     }
 
     @Test
+    void keepsRunOfEarlierLeaseThatWasMergedWithOneOfTheCurrentLease() throws IOException {
+        recordFile("/appended.ts", List.of(createRun(0)));
+        FileInode file = driver.getFile("/appended.ts");
+        List<CaptureRun> runs = IntStream.rangeClosed(1, CaptureRuns.MAX_LOGGED_RUN_COUNT)
+                .mapToObj(FootagePagesTest::createRun)
+                .toList();
+
+        for (int sealCount = 0; sealCount < 2; sealCount++) {
+            file = file.withContent(0, runs.getLast().getEndOffset(), file.extents(), null, runs);
+        }
+
+        assertThat(file.listCaptureRuns())
+                .hasSize(CaptureRuns.MAX_LOGGED_RUN_COUNT)
+                .first()
+                .matches(run -> run.getStartOffset() == 0 && run.getStartMillis() == START_MILLIS);
+    }
+
+    @Test
     void listsEachFileOfRangeOnceAcrossPages() throws IOException {
         var expectedPaths = new ArrayList<String>();
         for (int index = 0; index < 20_000; index++) {

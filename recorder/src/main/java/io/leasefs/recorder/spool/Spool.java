@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * the stored index identifies its source. So a restart can tell which input the cluster lacks, and whether its own continues it.
  */
 public final class Spool {
-    private static final int MAX_STALL_COUNT = 1024;
+    private static final int MAX_STALL_COUNT = 256;
 
     public static final int MAX_APPEND_BYTES = 64 << 10;
 
@@ -161,9 +161,13 @@ public final class Spool {
                 nextOffset == null ? log.getEndOffset() : nextOffset);
     }
 
-    /** The next input may have waited for this process, which has not read for a while. Only this process remembers that. */
+    /** The next input may have waited for this process, which has not read for a while. */
     void addReceiverStall() {
-        stallOffsets.add(getEndOffset());
+        if (getEndOffset() <= getCheckpointOffset()) {
+            // No frame precedes it, from which its time could follow.
+            return;
+        }
+        isIndexStale |= stallOffsets.add(getEndOffset());
         if (stallOffsets.size() > MAX_STALL_COUNT) {
             stallOffsets.removeFirst();
         }
@@ -351,6 +355,9 @@ public final class Spool {
     }
 
     private void restoreGaps() throws IOException {
+        index.getStallOffsetsList().stream()
+                .filter(offset -> offset <= restoredEndOffset)
+                .forEach(stallOffsets::add);
         index.getGapOffsetsList().forEach(offset -> addGap(Math.min(offset, restoredEndOffset)));
         for (Range<Long> range : log.getDamagedRanges().asRanges()) {
             gapEndsByStartOffset
@@ -382,7 +389,12 @@ public final class Spool {
         if (offset >= restoredEndOffset) {
             index.clearLegacyArrivals();
         }
-        return index.clearGapOffsets().addAllGapOffsets(gapOffsets).build();
+        stallOffsets.removeIf(stallOffset -> stallOffset < offset);
+        return index.clearStallOffsets()
+                .addAllStallOffsets(stallOffsets)
+                .clearGapOffsets()
+                .addAllGapOffsets(gapOffsets)
+                .build();
     }
 
     private void syncFiles(List<String> names) throws IOException {

@@ -30,7 +30,7 @@ class PacketHeaderTest extends ScenarioFixture {
         Map<Long, CaptureTime> expectedTimes = new TreeMap<>();
         for (int length : new int[] {1, 100, 65_536, 70_000, 65_300, 140, 1, 200_000, 5, 65_536, 9}) {
             long offset = recording.getWrittenBytes().length;
-            expectedTimes.put(offset, new CaptureTime(offset + 1, offset % 2 == 0, offset % 3 == 0));
+            expectedTimes.put(offset, new CaptureTime(1000L * (offset + 1), offset % 2 == 0, offset % 3 == 0));
             writer.startPacket(expectedTimes.get(offset));
             recording.writeBytes(length);
         }
@@ -73,7 +73,7 @@ class PacketHeaderTest extends ScenarioFixture {
                 ClusterOptions.DEFAULT.chunkServerSettings()));
         openWriter(cluster.createClient());
         for (int offset = 0; offset < Packets.MAX_CHUNK_PACKET_COUNT + 10; offset++) {
-            writer.startPacket(new CaptureTime(offset + 1, offset % 2 == 0, offset % 3 == 0));
+            writer.startPacket(new CaptureTime(1000L * (offset + 1), offset % 2 == 0, offset % 3 == 0));
             recording.writeBytes(1);
             if (offset % 10_000 == 0) {
                 recording.flushBytes(0);
