@@ -83,6 +83,10 @@ final class ReservePlanner {
 
     private final long chunkSizeBytes;
     private final RandomGenerator random;
+
+    /** The zones whose standby was refused. They are requested again from {@link #standbyRetryNanos}. */
+    private final List<String> refusedZones = new ArrayList<>(0);
+
     private long lastFlushPoint = -1;
     private long lastFlushNanos;
     private double sampleBytes;
@@ -165,9 +169,13 @@ final class ReservePlanner {
         if (state.isUrgent && lacksTarget) {
             return new Decision(Action.SEEK_ALTERNATIVE, recheckNanos);
         }
-        List<String> zones = listCommonZones(state);
-        if (!zones.isEmpty()) {
-            long dueNanos = Math.max(standbyRetryNanos, replacementNanos);
+        if (nowNanos >= standbyRetryNanos) {
+            refusedZones.clear();
+        }
+        List<String> commonZones = listCommonZones(state);
+        if (!commonZones.isEmpty()) {
+            List<String> zones = commonZones.stream().filter(zone -> !refusedZones.contains(zone)).toList();
+            long dueNanos = zones.isEmpty() ? Math.max(standbyRetryNanos, replacementNanos) : replacementNanos;
             if (nowNanos >= dueNanos && !state.isUrgent) {
                 return new Decision(Action.SEEK_STANDBY, recheckNanos, zones.get(random.nextInt(zones.size())));
             }
@@ -199,12 +207,13 @@ final class ReservePlanner {
         return isImprovement;
     }
 
-    /** Returns whether {@code candidate} would outlast {@code omittedZone}. A refusal delays the next request. */
+    /** Returns whether {@code candidate} would outlast {@code omittedZone}. A refusal delays the next request for that zone. */
     boolean isStandby(State state, ChunkPlacement candidate, String omittedZone, long nowNanos) {
         boolean isStandby = !candidate.zones().contains(omittedZone)
                 && !candidate.isInOneDomain()
                 && Collections.disjoint(candidate.memberIds(), state.suspectIds);
         if (!isStandby) {
+            refusedZones.add(omittedZone);
             standbyRetryNanos = nowNanos + drawDelayNanos() * (state.suspectIds.isEmpty() ? STANDBY_RETRY_FACTOR : 1);
         }
         return isStandby;

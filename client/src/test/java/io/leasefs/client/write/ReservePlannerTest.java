@@ -155,7 +155,7 @@ class ReservePlannerTest {
     @ParameterizedTest
     @CsvSource({"123abc", "!147b", "239bc"})
     void delaysNextStandbyAfterRefusal(String candidate) {
-        State state = createState("*123abc 456abc 123abc", -1, true, false);
+        State state = createState("*123abc 456abc 123abc ~134ac ~124ab", -1, true, false);
 
         assertThat(planner.isStandby(state, parseChunk(candidate).placement(), "a", 0))
                 .isFalse();
@@ -179,6 +179,16 @@ class ReservePlannerTest {
                 .isEqualTo(Action.CREATE);
         assertThat(planner.decideCreation(state, decision.recheckNanos()).action())
                 .isEqualTo(Action.CREATE);
+    }
+
+    @Test
+    void seeksOtherStandbysAtOnceAfterRefusal() {
+        State state = createState("*123abc 456abc 123abc ~124ab", -1, true, false);
+        planner.isStandby(state, parseChunk("123abc").placement(), "a", 0);
+
+        for (int attempt = 0; attempt < 20; attempt++) {
+            assertThat(planner.decideCreation(state, 0).omittedZone()).isEqualTo("b");
+        }
     }
 
     private static State createState(String text, long uncoveredBytes, boolean isRecording, boolean isUrgent) {
