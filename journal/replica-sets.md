@@ -30,7 +30,7 @@ so a server with few has heavier ones and a slower repair. The size of a set and
 
 No width meets both 8% and 2.5 h for the worst of 50 disks; 100 comes closest. The repair is bound by the two sources of the dead server's heaviest set, at the modelled
 30 MB/s for reads and writes together. Just after a zone's outage of 30 minutes the loss of 25 is 7.95%, and that grows with the chunks written meanwhile, until they have moved back.
-A run with all 312 million chunks was stopped in its first fill, after half an hour.
+With 60 million chunks the worst month has 7.8%, the outage 8.2%, and the repair takes 1.8; 2.6 h. A run with all 312 million chunks was stopped in its first fill, after half an hour.
 
 `bin/simulate-feeds --servers 54 --seeds 2`, the most that its network holds:
 

@@ -174,7 +174,9 @@ final class ReservePlanner {
         }
         List<String> commonZones = listCommonZones(state);
         if (!commonZones.isEmpty()) {
-            List<String> zones = commonZones.stream().filter(zone -> !refusedZones.contains(zone)).toList();
+            List<String> zones = commonZones.stream()
+                    .filter(zone -> !refusedZones.contains(zone))
+                    .toList();
             long dueNanos = zones.isEmpty() ? Math.max(standbyRetryNanos, replacementNanos) : replacementNanos;
             if (nowNanos >= dueNanos && !state.isUrgent) {
                 return new Decision(Action.SEEK_STANDBY, recheckNanos, zones.get(random.nextInt(zones.size())));
