@@ -98,6 +98,11 @@ public final class DownloadHandler {
     private void sendFile(HttpExchange exchange, RequestedPath target, LeaseFsInputStream input, ReadOptions options)
             throws IOException {
         String contentType = ContentTypes.getContentType(target.path());
+        if (input.isFileOpen()) {
+            // A browser that has cached one range sends If-Range with the next. The tag has changed by then, so it
+            // would get the whole file.
+            exchange.setHeader("Cache-Control", "no-store");
+        }
         switch (options) {
             case ReadOptions.Plain() -> {
                 if (!mp4Sender.tryRedirectPlayer(exchange, target, input)) {

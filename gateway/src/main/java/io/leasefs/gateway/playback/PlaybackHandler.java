@@ -135,7 +135,7 @@ public final class PlaybackHandler {
             }
             input.seek(startOffset);
             input.setExpectedEndOffset(endOffset);
-            exchange.setHeader("Cache-Control", "private, no-cache");
+            exchange.setHeader("Cache-Control", "no-store");
             exchange.setHeader("Accept-Ranges", "bytes");
             exchange.setHeader(
                     "Content-Range", "bytes %d-%d/%d".formatted(startOffset, endOffset - 1, input.getKnownLength()));

@@ -149,6 +149,17 @@ class PlaybackHttpTest extends EmbeddedGatewayTestCase {
     }
 
     @Test
+    void forbidsCachingOfSegmentOfOpenFile() throws Exception {
+        Upload upload = feed.startUpload(feed.encodeSource(Format.TS, 2, ""));
+        upload.writeSeconds(0, 2, 0);
+
+        HttpResponse<byte[]> response = sendRequest("/files" + UrlPaths.encodePath(upload.filePath), "bytes=0-187");
+
+        assertThat(response.statusCode()).isEqualTo(206);
+        assertThat(getHeader(response, "Cache-Control")).isEqualTo("no-store");
+    }
+
+    @Test
     void startsFollowerOfRecordingAtPresentationTime() throws Exception {
         Source source = feed.encodeSource(Format.MP4, 45, " -s 64x48");
         Upload upload = feed.startUpload(source);
