@@ -41,7 +41,7 @@ The same run then had no false detection on saturated cores. `setsid` for the ch
 - The source is in an ffconcat script on a pipe. Its `option` directive sets the allowlists per source, so the script's own `pipe` protocol is not inherited. It needs ffmpeg 5.0, which a trial at the start checks.
 - MPEG-TS takes G.711 and MJPEG as private data with only a warning. The server reads the codecs from the log before it accepts any output. Matroska for all would have lost HLS.
 - The concat demuxer does not declare discontinuous timestamps. After an encoder's restart within a UDP stream, 705 frames were stored 11 µs apart. An independent, model-run test found that. An overlapping
-  connection now replaces such a child. The `setts` filter could rebase each stream, but not keep audio and video together.
+  connection now replaces such a child. The first fix missed a stream older than 60 s, whose restart the inner demuxer takes for a wrap; its test passed, but only after 2 min. The `setts` filter could rebase each stream, but not keep audio and video together.
 - A test failed at times with "a file that does not play". Cuts at every frame and connections at 40 phases did not reproduce it. The message came from the test decoder's own muxer:
   about 4 s into an RTSP session, when the first sender report is due, the video's timestamps step back by one or two frames. Every frame decodes.
 

@@ -37,6 +37,8 @@ final class FfmpegCommand {
         var arguments = new ArrayList<String>();
         addArguments(arguments, "-hide_banner -nostdin -nostats -loglevel level+info");
         addArguments(arguments, "-f concat -safe 0 -auto_convert 0 -protocol_whitelist pipe");
+        // The demuxer takes a long step back for a wrap of the timestamps, which makes it a step of up to 26 h forward.
+        addArguments(arguments, "-dts_error_threshold 3600");
         addArguments(arguments, "-fflags +genpts -fpsprobesize 0 -i pipe:0");
         addArguments(arguments, options.omitsAudio() ? "-map 0:v" : "-map 0:v? -map 0:a?");
         // An audio stream that sends nothing would otherwise delay the video by 10 s.

@@ -66,6 +66,7 @@ final class FfmpegLog {
     }
 
     void addLine(String line) {
+        hasTimestampReset |= line.endsWith(" invalid dropping") || line.contains(" invalid dropping st:");
         Matcher step = TIMESTAMP_STEP.matcher(line);
         long ticksPerMilli = options.container() == IngestContainer.MATROSKA ? 1 : 90;
         hasTimestampReset |= step.find()

@@ -16,6 +16,8 @@ import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real encoders and a real server, with each protocol and each kind of codec. */
 class CameraProtocolTest extends IngestFixture {
@@ -61,11 +63,13 @@ class CameraProtocolTest extends IngestFixture {
         assertRecordingPlays("/udp", ".ts", true);
     }
 
-    @Test
-    void reconnectsAfterRestartOfEncoderWithinOneConnection() throws Exception {
+    /** ffmpeg sees the restart as a step back, or after a long stream as a wrap. */
+    @ParameterizedTest
+    @ValueSource(ints = {10, 1000})
+    void reconnectsAfterRestartOfEncoderWithinOneConnection(int startSeconds) throws Exception {
         String url = "udp://" + MediaMtx.findUdpAddress();
         String output = " -an -f mpegts " + url + "?pkt_size=1316";
-        Process encoder = startEncoder(H264 + " -output_ts_offset 1000" + output);
+        Process encoder = startEncoder(H264 + " -output_ts_offset " + startSeconds + output);
         addFeed("/udp", url);
         waitForState("/udp", IngestState.RECORDING);
 
