@@ -2,6 +2,7 @@ package io.leasefs.media.time;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leasefs.testkit.ExpectedFailure;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,16 @@ class CaptureTimerTest {
 
         assertThat(listKeyFrameTimes()).containsExactly(0L, 1000L, 2000L, 3000L, 4000L, 5000L, 6000L, 7000L);
         assertThat(countDiscontinuities()).isEqualTo(1);
+    }
+
+    @Test
+    @ExpectedFailure("a delay inside a backlog ends it, so its later frames get their arrival times")
+    void datesBacklogWithDelayInsideItByItsTimestamps() {
+        addFrames(0, 30, index -> 40 * index);
+        timer.addReceiverStall(3000);
+        addFrames(30, 200, index -> Math.max(index < 35 ? 6000 : 6300, 40 * index));
+
+        assertThat(listKeyFrameTimes()).containsExactly(0L, 1000L, 2000L, 3000L, 4000L, 5000L, 6000L, 7000L);
     }
 
     @Test
