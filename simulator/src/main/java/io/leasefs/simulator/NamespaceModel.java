@@ -218,7 +218,13 @@ final class NamespaceModel {
         leasesByFileId.computeIfPresent(fileId, (_, lease) -> new Lease(0, lease.epoch, null));
     }
 
+    /** The session's unpublished files move to the trash. */
     private void endSession(long sessionId) {
+        leasesByFileId.forEach((fileId, lease) -> {
+            if (lease.sessionId == sessionId && lease.publication != null) {
+                paths.addDeletedFile(lease.publication.getPath(), fileId);
+            }
+        });
         lowestRequestIdsBySession.remove(sessionId);
         leasesByFileId.replaceAll((_, lease) -> lease.sessionId == sessionId ? new Lease(0, lease.epoch, null) : lease);
     }

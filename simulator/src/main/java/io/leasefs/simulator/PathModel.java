@@ -132,6 +132,11 @@ final class PathModel {
         return deletedTrees.keySet().stream().sorted().toList();
     }
 
+    /** Puts a file that never had {@code path} in the trash, under that path. */
+    void addDeletedFile(String path, long fileId) {
+        deletedTrees.put(path, Map.of(path, fileId));
+    }
+
     void purgeDeletions(String path) {
         deletedTrees.removeAll(path);
     }
