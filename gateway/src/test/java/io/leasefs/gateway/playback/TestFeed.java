@@ -129,7 +129,7 @@ public final class TestFeed {
     }
 
     public final class Upload {
-        final String filePath;
+        public final String filePath;
         public final RecordingWriter writer;
         private final Source source;
         private CompletableFuture<Long> lastFlush = CompletableFuture.completedFuture(0L);

@@ -4,6 +4,7 @@ import static io.leasefs.testkit.Conditions.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leasefs.http.UrlPaths;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.leasefs.gateway.playback.TestFeed;
 import io.leasefs.gateway.playback.TestFeed.Format;
@@ -138,6 +139,22 @@ class PlayerPageTest {
 
         waitUntil("the second file is shown", () -> browser.evaluateCondition(VIDEO + ".videoWidth == 160"));
         second.writer.closeAtEnd();
+    }
+
+    @Test
+    void browserGetsEachRangeOfGrowingFile() throws Exception {
+        TestFeed.Upload upload = feed.startUpload(feed.encodeSource(Format.TS, 4, ""));
+        browser.openUrl(gateway.getFileUrl(feed.path) + "?player#" + TestFeed.getTime(3600));
+        String url = gateway.getScheme() + gateway.address + "/files" + UrlPaths.encodePath(upload.filePath);
+
+        for (int second = 0; second < 4; second++) {
+            upload.writeSeconds(second, second + 1, second);
+            assertThat(browser.evaluateExpression(
+                    "fetch('%s', {headers: {Range: 'bytes=%d-%d'}}).then(response => response.blob()).then(blob => '' + blob.size)"
+                            .formatted(url, second * 1000, second * 1000 + 999)))
+                    .isEqualTo("1000");
+        }
+        upload.writer.closeAtEnd();
     }
 
     @Test
