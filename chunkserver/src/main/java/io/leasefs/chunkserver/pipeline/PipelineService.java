@@ -101,6 +101,11 @@ public final class PipelineService {
         List.copyOf(writeStreams).forEach(ReplicaWriteStream::failIfDecommissioned);
     }
 
+    /** A journal's failure reaches no idle stream, whose writer would keep a reserve that takes no packet. */
+    public void endStreamsOfFailedReplicas() {
+        List.copyOf(writeStreams).forEach(ReplicaWriteStream::failIfReplicaHasFailed);
+    }
+
     /** Returns the leases of the writers from which this server, as a head, has heard since the previous call. */
     public List<LeaseId> drainActiveLeases() {
         writeStreams.forEach(ReplicaWriteStream::recordActivityOfConnection);

@@ -136,6 +136,12 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
         }
     }
 
+    void failIfReplicaHasFailed() {
+        if (replica != null && replica.getStored().isFailed()) {
+            failLocally(new IOException("the replica of chunk " + chunkId + " has failed"));
+        }
+    }
+
     void appendPackets(ByteBuf packets, boolean mayDefer) {
         int byteCount = packets.readableBytes();
         OpenReplica target = replica;

@@ -135,6 +135,7 @@ public final class ReportService {
     private void sendHeartbeats() {
         loop.schedule(Protocols.REPORT_HEARTBEAT_INTERVAL.toNanos(), this::sendHeartbeats);
         pipelineService.getStatistics().updateRate(Protocols.REPORT_HEARTBEAT_INTERVAL);
+        pipelineService.endStreamsOfFailedReplicas();
         ServerHeartbeat activity = ServerHeartbeat.newBuilder()
                 .addAllActiveLeases(pipelineService.drainActiveLeases())
                 .setFlushes(pipelineService.getStatistics().drainFlushes())

@@ -586,6 +586,8 @@ class RecoveryDurabilityTest extends ScenarioFixture {
         Recording recording = startRecordingInSmallFlushes();
         List<SimulatedChunkServer> pipeline = recording.getPipeline();
         SimulatedChunkServer head = pipeline.getFirst();
+        // Until the packets are destaged, their copy in memory repairs the damage.
+        runForSeconds(180);
         recording.getClient().crashProcess();
         makeRangeUnreadable(head, recording, 20_000, 21_000);
         pipeline.forEach(server -> flipBit(server, recording, 995_000));
