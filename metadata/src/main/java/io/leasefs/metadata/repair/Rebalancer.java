@@ -55,10 +55,11 @@ final class Rebalancer {
 
     /** Requires a complete view. */
     void runPeriodicWork() {
-        mover.expireMoves();
+        // A pass during moves proves nothing, because the balances may count each move twice until it expires.
         if (getBytesPerSecond() == 0 || mover.hasMoves() || mover.hasChargedServers()) {
             lastActivePassCount = cursor.getPassCount();
         }
+        mover.expireMoves();
         if (getBytesPerSecond() == 0) {
             relocator.runPeriodicWork(false);
             return;
