@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.client.simulation.SimulatedClientFixture;
-import io.leasefs.testkit.servers.ClusterOptions;
 import io.leasefs.testkit.SimulatedNode;
+import io.leasefs.testkit.servers.ClusterOptions;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

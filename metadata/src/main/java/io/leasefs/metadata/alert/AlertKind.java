@@ -185,7 +185,7 @@ public enum AlertKind {
     JOURNAL_FAILED(
             WARNING,
             "a disk cannot use its configured [journal](../design/chunk-servers.md#the-journal), so its flushes wait for the disk",
-            "mount or replace the device of `journal.directory`, or free space on it"),
+            "mount the device of `journal.directory` or free space on it, or replace it and start with `--format`"),
     JOURNAL_FULL(WARNING, "a journal is over 7/8 full, so writers avoid its disk", "check the disk, or add disks"),
     MIGRATION_RUNNING(
             WARNING,

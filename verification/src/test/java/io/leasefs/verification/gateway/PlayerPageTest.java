@@ -4,10 +4,10 @@ import static io.leasefs.testkit.Conditions.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leasefs.http.UrlPaths;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.leasefs.gateway.playback.TestFeed;
 import io.leasefs.gateway.playback.TestFeed.Format;
+import io.leasefs.http.UrlPaths;
 import io.leasefs.verification.monitoring.Browser;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -150,8 +150,8 @@ class PlayerPageTest {
         for (int second = 0; second < 4; second++) {
             upload.writeSeconds(second, second + 1, second);
             assertThat(browser.evaluateExpression(
-                    "fetch('%s', {headers: {Range: 'bytes=%d-%d'}}).then(response => response.blob()).then(blob => '' + blob.size)"
-                            .formatted(url, second * 1000, second * 1000 + 999)))
+                            "fetch('%s', {headers: {Range: 'bytes=%d-%d'}}).then(response => response.blob()).then(blob => '' + blob.size)"
+                                    .formatted(url, second * 1000, second * 1000 + 999)))
                     .isEqualTo("1000");
         }
         upload.writer.closeAtEnd();
