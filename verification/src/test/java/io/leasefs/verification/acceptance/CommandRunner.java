@@ -5,14 +5,14 @@ import io.leasefs.cli.cluster.ProcessSignals;
 import io.leasefs.cli.node.NodeCommand;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** Runs {@code bin/leasefs} in the C locale, and kills the commands that are still running when it is closed. */
 public final class CommandRunner implements AutoCloseable {
     private final Map<String, String> environment;
-    private final List<Process> processes = new ArrayList<>();
+    private final List<Process> processes = new CopyOnWriteArrayList<>();
 
     /** {@code homeDirectory} replaces the user's home, so that no command finds a real default cluster. */
     public CommandRunner(Path homeDirectory, Path clientConfigFile) {
@@ -33,8 +33,9 @@ public final class CommandRunner implements AutoCloseable {
     }
 
     public Process startProcess(ProcessBuilder builder) throws IOException {
-        processes.add(builder.start());
-        return processes.getLast();
+        Process process = builder.start();
+        processes.add(process);
+        return process;
     }
 
     public RunningCommand startCommand(String... arguments) throws IOException {
