@@ -154,12 +154,16 @@ public enum Corruption {
                 .map(_ -> replaceResponse(operation, Response.ofError(Outcome.UNKNOWN, "timeout")));
     }
 
+    /** The close of a tus upload overlaps its open, and a recovery can lie inside both. */
     private static boolean isEveryLeaseClosed(List<Operation> scopeHistory) {
         return scopeHistory.stream()
-                        .filter(open -> open.hasType(OperationType.OPEN_NEW) || open.hasType(OperationType.OPEN_APPEND))
-                        .filter(open -> !open.hasOutcome(Outcome.REJECTED))
-                        .count()
-                == HistoryChecker.countOperations(scopeHistory, CLOSE, Outcome.OK);
+                .filter(open -> open.hasType(OperationType.OPEN_NEW) || open.hasType(OperationType.OPEN_APPEND))
+                .filter(open -> !open.hasOutcome(Outcome.REJECTED))
+                .allMatch(open -> scopeHistory.stream()
+                        .anyMatch(close -> close.hasType(CLOSE)
+                                && close.hasOutcome(Outcome.OK)
+                                && close.request().writerId() == open.request().writerId()
+                                && open.precedes(close)));
     }
 
     private static boolean isAcknowledgedFlush(Operation operation) {
