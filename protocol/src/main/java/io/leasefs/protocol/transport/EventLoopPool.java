@@ -5,6 +5,7 @@ import io.leasefs.protocol.runtime.EventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.lang.Thread.UncaughtExceptionHandler;
 import java.util.List;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
@@ -14,6 +15,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class EventLoopPool implements AutoCloseable {
     private final List<NettyEventLoop> loops;
+    private volatile boolean isClosing;
 
     /** Creates a pool that logs any exception that escapes a task or a listener. */
     public EventLoopPool(String name, int threadCount) {
@@ -29,7 +31,13 @@ public final class EventLoopPool implements AutoCloseable {
     public EventLoopPool(String name, int threadCount, UncaughtExceptionHandler exceptionHandler) {
         Preconditions.checkArgument(threadCount > 0, "threadCount %s is not positive", threadCount);
         var threadFactory = new DefaultThreadFactory(name, true);
-        loops = Stream.generate(() -> new NettyEventLoop(threadFactory, exceptionHandler))
+        UncaughtExceptionHandler loopHandler = (thread, error) -> {
+            // The loops shut down one after another, so a task may submit work to one that has already terminated.
+            if (!(isClosing && error instanceof RejectedExecutionException)) {
+                exceptionHandler.uncaughtException(thread, error);
+            }
+        };
+        loops = Stream.generate(() -> new NettyEventLoop(threadFactory, loopHandler))
                 .limit(threadCount)
                 .toList();
     }
@@ -41,6 +49,7 @@ public final class EventLoopPool implements AutoCloseable {
     /** Runs the tasks already submitted, drops the timers, closes the loops' sockets and ends the threads. */
     @Override
     public void close() {
+        isClosing = true;
         loops.forEach(NettyEventLoop::startShutdown);
         loops.forEach(NettyEventLoop::awaitTermination);
     }

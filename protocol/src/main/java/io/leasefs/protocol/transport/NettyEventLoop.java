@@ -86,10 +86,7 @@ final class NettyEventLoop implements EventLoop {
     }
 
     void reportException(Throwable error) {
-        // The last tasks of a closing pool may submit work to a loop that has already terminated.
-        if (!(error instanceof RejectedExecutionException && ioLoop.isShuttingDown())) {
-            exceptionHandler.uncaughtException(Thread.currentThread(), error);
-        }
+        exceptionHandler.uncaughtException(Thread.currentThread(), error);
     }
 
     void startShutdown() {

@@ -55,6 +55,24 @@ final class EventLoopPoolTest {
     }
 
     @Test
+    void ignoresTasksThatItsTerminatedLoopsRejectDuringClose() {
+        // The first loop terminates while close() is still starting the threads of the idle ones.
+        var largePool = new EventLoopPool("test", 200, (thread, error) -> events.add(error.getMessage()));
+        EventLoop firstLoop = largePool.getLoops().get(0);
+        callOnLoop(largePool.getLoops().get(199), () -> {
+            submitUntilRejected(largePool.getLoops().get(199), firstLoop);
+            return true;
+        });
+        largePool.close();
+        assertThat(events).isEmpty();
+    }
+
+    private static void submitUntilRejected(EventLoop sourceLoop, EventLoop targetLoop) {
+        targetLoop.execute(() -> {});
+        sourceLoop.schedule(TimeUnit.MICROSECONDS.toNanos(200), () -> submitUntilRejected(sourceLoop, targetLoop));
+    }
+
+    @Test
     void runsSubmittedTasksAndEndsDaemonThreadOnClose() throws InterruptedException {
         Thread thread = callOnLoop(loop, Thread::currentThread);
         assertThat(thread.isDaemon()).isTrue();
