@@ -8,7 +8,7 @@
 // HARD_DISK_CACHES_JOURNAL, if set, makes the reads of a journal on the hard disk free, as the page cache does for bytes that were just written.
 // JOURNAL_DISK_DIRECTORY, if set, is the directory of an SSD with a queue of its own, on which a sync costs 0.5 ms.
 // JOURNAL_DISK_BYTES_PER_MICRO is the rate of its reads and writes together, by default 500.
-// HARD_DISK_COUNTER, if set, names a file with a native 64-bit integer, to which the size of each write is added.
+// HARD_DISK_COUNTER, if set, names a file with three native 64-bit sums: the hard disk's written bytes, its busy nanoseconds, and those of the SSD.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <err.h>
@@ -38,7 +38,8 @@ static bool caches_journal;
 static long overwrite_seek_count = SEEKS_PER_SYNC, journal_bytes_per_micro = 500;
 static atomic_long journal_queue_end_nanos, journal_dirty_bytes, sequential_position = -1;
 static const volatile unsigned char *seek_factor;
-static atomic_long queue_end_nanos, dirty_bytes, *written_bytes;
+static atomic_long queue_end_nanos, dirty_bytes;
+static struct { atomic_long written_bytes, disk_nanos, journal_nanos; } private_counters, *counters = &private_counters;
 
 __attribute__((constructor)) static void attach_disk(void) {
     directory = getenv("HARD_DISK_DIRECTORY");
@@ -55,8 +56,8 @@ __attribute__((constructor)) static void attach_disk(void) {
     const char *counter_path = getenv("HARD_DISK_COUNTER");
     if (counter_path) {
         int counter = open(counter_path, O_RDWR);
-        written_bytes = mmap(NULL, sizeof *written_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, counter, 0);
-        if (written_bytes == MAP_FAILED) err(2, "%s", counter_path);
+        counters = mmap(NULL, sizeof *counters, PROT_READ | PROT_WRITE, MAP_SHARED, counter, 0);
+        if (counters == MAP_FAILED) err(2, "%s", counter_path);
         close(counter);
     }
 }
@@ -82,7 +83,8 @@ static void record_arrival(void) {
 }
 
 // Appends a request to a queue, and sleeps until the device has served it.
-static void wait_in_queue(atomic_long *queue_end, long service_nanos) {
+static void wait_in_queue(atomic_long *queue_end, atomic_long *busy_nanos, long service_nanos) {
+    *busy_nanos += service_nanos;
     long previous_nanos = *queue_end, end_nanos;
     do {
         end_nanos = (previous_nanos > arrival_nanos ? previous_nanos : arrival_nanos) + service_nanos;
@@ -99,11 +101,11 @@ static void serve_request(long seek_count, long byte_count, long end_position) {
         record_arrival();
     }
     if (atomic_exchange(&sequential_position, end_position) == end_position - byte_count && end_position >= 0) seek_count = 0;
-    wait_in_queue(&queue_end_nanos, seek_count * factor * SEEK_NANOS + byte_count * 1000 / BYTES_PER_MICRO);
+    wait_in_queue(&queue_end_nanos, &counters->disk_nanos, seek_count * factor * SEEK_NANOS + byte_count * 1000 / BYTES_PER_MICRO);
 }
 
 static void serve_journal_request(long fixed_nanos, long byte_count) {
-    wait_in_queue(&journal_queue_end_nanos, fixed_nanos + byte_count * 1000 / journal_bytes_per_micro);
+    wait_in_queue(&journal_queue_end_nanos, &counters->journal_nanos, fixed_nanos + byte_count * 1000 / journal_bytes_per_micro);
 }
 
 static void charge_read(int file, enum file_kind kind, long byte_count, long position) {
@@ -119,7 +121,7 @@ static void charge_write(int file, enum file_kind kind, long byte_count, long po
         journal_dirty_bytes += byte_count;
         return;
     }
-    if (written_bytes) *written_bytes += byte_count;
+    counters->written_bytes += byte_count;
     struct stat status;
     if (kind == OTHER_FILE && byte_count > 0 && (fcntl(file, F_GETFL) & O_DIRECT) && !fstat(file, &status)) {
         serve_request(1, byte_count, (long)(status.st_ino & 0xFFFFFF) << 32 | (position + byte_count));

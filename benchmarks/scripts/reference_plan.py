@@ -71,6 +71,8 @@ SCENARIOS = {
     "repair": Scenario(period_seconds=45),
 }
 DEFAULT_SCENARIO_NAMES = list(SCENARIOS)
+SCENARIOS |= {"zone-paused": Scenario("pause", "zone"), "zone-cut-off": Scenario("cut-off", "zone")}
+SCENARIOS["zone-killed"] = Scenario("kill", "zone", fault_seconds=86_400)
 # At 20,000 edits per second each metadata server writes an image within this period.
 SCENARIOS["image"] = Scenario(period_seconds=110)
 SCENARIOS |= dict.fromkeys(
@@ -106,12 +108,18 @@ class Plan:
     skips_prefill: bool = False
     # Further settings of the chunk servers.
     chunk_settings: dict[str, str] | None = None
+    # The racks are assigned to the zones in turn. With 1, a failure domain is a plain rack.
+    zone_count: int = 1
+    # Multiplies the time of each period and its fault.
+    time_scale: float = 1
+    # Whether measure-relay runs beside the feeds.
+    measures_relay: bool = False
 
     def list_periods(self) -> list[dict[str, Any]]:
         """Returns the periods. Their `start_seconds` count from the end of the warm-up."""
         periods, start_seconds = [], 0
         for name in self.scenario_names:
-            seconds = SCENARIOS[name].period_seconds
+            seconds = round(SCENARIOS[name].period_seconds * self.time_scale)
             if self.population and SCENARIOS[name].target in ("leader", "metadata"):
                 seconds += POPULATION_RECOVERY_SECONDS
             periods.append({"name": name, "start_seconds": start_seconds, "seconds": seconds})
@@ -168,8 +176,12 @@ class Plan:
             "server": [hosts[period_index % len(hosts)]],
             "two-servers": [hosts[(period_index + offset) % len(hosts)] for offset in (0, 1)],
             "rack": hosts[period_index % self.domain_count :: self.domain_count],
+            "zone": [host for index, host in enumerate(hosts) if index % self.domain_count % self.zone_count == period_index % self.zone_count],
             "all-servers": hosts,
         }[target]
+
+    def get_domain_name(self, rack_index: int) -> str:
+        return (f"zone-{rack_index % self.zone_count + 1}/" if self.zone_count > 1 else "") + f"rack-{rack_index + 1}"
 
     def list_faults(self) -> list[dict[str, Any]]:
         """Returns the faults. Their `start_seconds` count from the origin time."""
@@ -179,7 +191,7 @@ class Plan:
                 "action": scenario.action,
                 "hosts": self.select_hosts(scenario.target, index),
                 "start_seconds": self.prepare_seconds + WARM_UP_SECONDS + period["start_seconds"],
-                "seconds": scenario.fault_seconds,
+                "seconds": scenario.fault_seconds * self.time_scale,
             }
             for index, period in enumerate(self.list_periods())
             if (scenario := SCENARIOS[period["name"]]).action
@@ -228,6 +240,14 @@ class Plan:
             {"name": name, "hosts": self.reader_hosts, **times, "command": receive_command},
         ]
 
+    def create_relay_loads(self) -> list[dict[str, Any]]:
+        log_command = f"exec measure-relay log --start-time {{start_time}} --seconds {self.get_duration_seconds()} {' '.join(self.chunk_hosts)}"
+        times = {"launch_seconds": self.prepare_seconds, "start_seconds": self.get_measured_range()[0]}
+        return [
+            {"name": "relay-server", "hosts": self.chunk_hosts, "launch_seconds": 0, "command": "exec measure-relay serve {host}"},
+            {"name": "relay", "hosts": self.generator_hosts, **times, "command": f"{log_command} > relay-waits.csv"},
+        ]
+
     def create_history_load(self, host: str) -> dict[str, Any]:
         options = "--config $LEASEFS_CONFIG --history history.jsonl"
         duration_seconds = WARM_UP_SECONDS + self.get_duration_seconds()
@@ -271,7 +291,7 @@ class Plan:
             "base_port": BASE_PORT,
             "metadata_hosts": self.metadata_hosts,
             "domains": {
-                f"rack-{index + 1}": dict.fromkeys(self.chunk_hosts[index :: self.domain_count], self.servers_per_host)
+                self.get_domain_name(index): dict.fromkeys(self.chunk_hosts[index :: self.domain_count], self.servers_per_host)
                 for index in range(self.domain_count)
             },
             "status_host": self.metadata_hosts[0],
@@ -295,6 +315,7 @@ class Plan:
                 *map(self.create_read_load, range(len(self.list_background_reader_hosts()))),
                 *(load for period in saturated_periods for load in self.create_saturating_loads(period)),
                 *(population.create_loads(credentials, self.prepare_seconds, self.get_measured_range()) if population else []),
+                *(self.create_relay_loads() if self.measures_relay else []),
                 *([self.create_aging_load()] if self.aging_order else []),
                 *([self.create_history_load(self.checker_host)] if self.checker_host else []),
             ],
