@@ -12,8 +12,8 @@ import java.util.List;
  * @param isStandby whether the chunk has two replicas in one zone in order to omit another. It takes over when that zone
  *     fails, and is otherwise skipped and sealed empty.
  */
-record ChunkPlacement(List<Long> memberIds, boolean isInOneDomain, List<String> zones, boolean isStandby) {
-    static ChunkPlacement fromPipeline(Pipeline pipeline, boolean omitsZone) {
+public record ChunkPlacement(List<Long> memberIds, boolean isInOneDomain, List<String> zones, boolean isStandby) {
+    public static ChunkPlacement fromPipeline(Pipeline pipeline, boolean omitsZone) {
         return new ChunkPlacement(
                 pipeline.getMembersList().stream()
                         .map(ServerEndpoint::getStorageId)

@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /** Decides whether a writer creates another chunk. It performs no I/O and reads no clock. */
-final class ReservePlanner {
+public final class ReservePlanner {
     static final int MIN_RESERVE_COUNT = 2;
     private static final int MAX_RESERVE_COUNT = 32;
 
@@ -34,7 +34,7 @@ final class ReservePlanner {
     /** Without a suspect, a refused standby means that a zone is down or too small, which lasts. */
     private static final int STANDBY_RETRY_FACTOR = 4;
 
-    enum Action {
+    public enum Action {
         NONE,
         /** Creates a chunk on any pipeline. */
         CREATE,
@@ -50,14 +50,14 @@ final class ReservePlanner {
      * @param recheckNanos when the decision may change although the state has not, or {@code Long.MAX_VALUE}
      * @param omittedZone empty, except for {@link Action#SEEK_STANDBY}
      */
-    record Decision(Action action, long recheckNanos, String omittedZone) {
+    public record Decision(Action action, long recheckNanos, String omittedZone) {
         Decision(Action action, long recheckNanos) {
             this(action, recheckNanos, "");
         }
     }
 
     /** A chunk that receives packets, is reserved, or is being created and then counts as reserved. */
-    record Chunk(ChunkPlacement placement, boolean isReserved) {
+    public record Chunk(ChunkPlacement placement, boolean isReserved) {
         boolean isRegularReserve() {
             return isReserved && !placement.isStandby();
         }
@@ -72,7 +72,7 @@ final class ReservePlanner {
      * @param awaitsReserves whether a caller waits for the reserves themselves
      * @param isUrgent whether packets wait for a chunk
      */
-    record State(
+    public record State(
             List<Chunk> chunks,
             int openChunkCount,
             Set<Long> suspectIds,
@@ -96,13 +96,13 @@ final class ReservePlanner {
     private long standbyRetryNanos = Long.MIN_VALUE;
     private long resumeNanos = Long.MIN_VALUE;
 
-    ReservePlanner(long chunkSizeBytes, RandomGenerator random) {
+    public ReservePlanner(long chunkSizeBytes, RandomGenerator random) {
         this.chunkSizeBytes = chunkSizeBytes;
         this.random = random;
     }
 
     /** Records the last acknowledged flush point. The bytes before the first one have no known duration, and do not count. */
-    void recordFlush(long nowNanos, long flushPoint) {
+    public void recordFlush(long nowNanos, long flushPoint) {
         if (lastFlushPoint >= 0) {
             double retainedShare = StrictMath.exp((lastFlushNanos - nowNanos) / RATE_WINDOW_NANOS);
             sampleBytes = sampleBytes * retainedShare + (flushPoint - lastFlushPoint);
@@ -116,7 +116,7 @@ final class ReservePlanner {
      * Records that a failed or silent server has cost a chunk. Its replacement is postponed while half of the reserves
      * remain, and enough for an outage of the leader.
      */
-    void recordLoss(long nowNanos) {
+    public void recordLoss(long nowNanos) {
         if (replacementNanos <= nowNanos) {
             replacementNanos = nowNanos + random.nextLong(MAX_POSTPONEMENT_NANOS);
         }
@@ -126,12 +126,12 @@ final class ReservePlanner {
      * Records a hedge to a standby. Every feed then loses all its reserves, and deleting and replacing them would delay the hedges of the
      * feeds whose next flush is still to come. So for 1 to 3 s only packets that wait get a chunk.
      */
-    void recordZoneLoss(long nowNanos) {
+    public void recordZoneLoss(long nowNanos) {
         resumeNanos = nowNanos + drawDelayNanos();
     }
 
     /** Returns whether the writer postpones its seals and creations after {@link #recordZoneLoss}. */
-    boolean isPaused(long nowNanos) {
+    public boolean isPaused(long nowNanos) {
         return nowNanos < resumeNanos;
     }
 
@@ -140,7 +140,7 @@ final class ReservePlanner {
         return isPaused(nowNanos) ? resumeNanos : Long.MAX_VALUE;
     }
 
-    Decision decideCreation(State state, long nowNanos) {
+    public Decision decideCreation(State state, long nowNanos) {
         if (isPaused(nowNanos) && state.uncoveredBytes < 0 && !state.isUrgent && !state.awaitsReserves) {
             return new Decision(Action.NONE, resumeNanos);
         }
@@ -199,7 +199,7 @@ final class ReservePlanner {
      * Returns whether {@code candidate} removes a weakness of the writer's chunks. A small cluster, or one with a single
      * failure domain, may have no such pipeline, so a refusal delays the next request.
      */
-    boolean isImprovement(State state, ChunkPlacement candidate, long nowNanos) {
+    public boolean isImprovement(State state, ChunkPlacement candidate, long nowNanos) {
         boolean isImprovement = (hasChunkInOneDomain(state) && !candidate.isInOneDomain())
                 || !candidate.memberIds().containsAll(listCommonMembers(state))
                 || (!hasReserveWithoutSuspect(state) && Collections.disjoint(candidate.memberIds(), state.suspectIds));
@@ -210,7 +210,7 @@ final class ReservePlanner {
     }
 
     /** Returns whether {@code candidate} would outlast {@code omittedZone}. A refusal delays the next request for that zone. */
-    boolean isStandby(State state, ChunkPlacement candidate, String omittedZone, long nowNanos) {
+    public boolean isStandby(State state, ChunkPlacement candidate, String omittedZone, long nowNanos) {
         boolean isStandby = !candidate.zones().contains(omittedZone)
                 && !candidate.isInOneDomain()
                 && Collections.disjoint(candidate.memberIds(), state.suspectIds);
