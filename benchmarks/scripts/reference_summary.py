@@ -7,6 +7,7 @@ from pathlib import Path
 from statistics import mean, median
 from typing import Any
 
+from reference_phases import print_phases
 from reference_plan import READ_SECONDS, READ_WARM_UP_SECONDS, TCP_SCENARIO, WARM_UP_SECONDS, Plan
 from reference_population import Population
 from reference_records import (
@@ -129,6 +130,7 @@ def print_summary(plan: Plan, directories: list[Path]) -> bool:
         print(row_format.format(name, len(flushes), *map(round, values)))
     if skipped_names:
         print("* run-machine did not inject this fault")
+    print_phases(plan.list_periods(), directories)
     print_restart(plan, directories, waits["flush"])
     reports = read_records(directories, "feeds.log")
     for kind in ("background_reads", "exports"):

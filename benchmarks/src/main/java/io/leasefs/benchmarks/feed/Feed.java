@@ -1,10 +1,14 @@
 package io.leasefs.benchmarks.feed;
 
 import com.google.common.base.Throwables;
+import io.leasefs.benchmarks.measurement.WaitCause;
 import io.leasefs.benchmarks.measurement.WaitRecorder;
 import io.leasefs.benchmarks.store.FeedStore.Client;
 import io.leasefs.benchmarks.store.FeedStore.Writer;
+import io.leasefs.client.write.FlushPhase;
+import io.leasefs.client.write.FlushTrace;
 import io.leasefs.protocol.runtime.EventLoop;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -25,6 +29,13 @@ final class Feed {
     private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
     private long originNanos;
     private long dueNanos;
+
+    /** When the previous flush ended, when the pending one started, and when the close and the create of its roll-over ended. */
+    private long previousEndNanos = Long.MIN_VALUE;
+
+    private long startNanos;
+    private long closeEndNanos;
+    private long createEndNanos;
     private int pacedWriteCount;
     private int fileIndex;
     private int requestedFileCount;
@@ -143,8 +154,14 @@ final class Feed {
         }
         int remainingBytes = flushSizeBytes - pacedWriteCount * getPacedWriteBytes();
         pacedWriteCount = 0;
+        startNanos = getElapsedNanos();
+        closeEndNanos = startNanos;
+        createEndNanos = startNanos;
         CompletableFuture<?> flush = isRollOverDue(dueNanos)
-                ? switchFile().thenCompose(_ -> flushBytes(files.get(fileIndex), remainingBytes))
+                ? switchFile().thenCompose(_ -> {
+                    createEndNanos = getElapsedNanos();
+                    return flushBytes(files.get(fileIndex), remainingBytes);
+                })
                 : flushBytes(files.get(fileIndex), remainingBytes);
         flush.whenComplete((_, error) -> completeFlush(error));
     }
@@ -156,7 +173,9 @@ final class Feed {
         if (stopped) {
             return;
         }
-        recorder.recordFlush(dueNanos, Math.max(dueNanos, getElapsedNanos()));
+        long endNanos = Math.max(dueNanos, getElapsedNanos());
+        recorder.recordFlush(dueNanos, endNanos, describeWait(endNanos));
+        previousEndNanos = endNanos;
         if (dueNanos >= 0 && workload.isFollowed(index)) {
             FeedFile file = files.get(fileIndex);
             file.acknowledgementNanosByOffset.put(file.acknowledgedLength, System.nanoTime());
@@ -169,6 +188,27 @@ final class Feed {
         scheduleFlush();
     }
 
+    /** Adds the phases before the call to those of the store. The generator's is the rest: a late timer, and the last write. */
+    private WaitCause describeWait(long endNanos) {
+        FlushTrace trace =
+                files.get(fileIndex).created.resultNow().getLastFlushTrace().orElse(null);
+        if (trace == null) {
+            return WaitCause.UNKNOWN;
+        }
+        var nanosByPhase = new LinkedHashMap<String, Long>();
+        nanosByPhase.put("previous_flush", Math.max(dueNanos, previousEndNanos) - dueNanos);
+        nanosByPhase.put("close_file", closeEndNanos - startNanos);
+        nanosByPhase.put("create_file", createEndNanos - closeEndNanos);
+        for (FlushPhase phase : FlushPhase.values()) {
+            nanosByPhase.put(phase.getLabel(), trace.getNanos(phase));
+        }
+        nanosByPhase.put(
+                "generator",
+                endNanos - dueNanos - nanosByPhase.values().stream().reduce(0L, Long::sum));
+        nanosByPhase.values().removeIf(nanos -> nanos <= 0);
+        return new WaitCause(index, nanosByPhase, trace.getSlowestServer());
+    }
+
     private boolean isRollOverDue(long timeNanos) {
         return fileIndex < workload.rollOverTimes().size()
                 && timeNanos >= workload.rollOverTimes().get(fileIndex).toNanos();
@@ -179,7 +219,10 @@ final class Feed {
         closeFile(previous);
         return workload.openAheadTime().isPositive()
                 ? createFile(fileIndex)
-                : previous.closed.thenCompose(_ -> createFile(fileIndex));
+                : previous.closed.thenCompose(_ -> {
+                    closeEndNanos = getElapsedNanos();
+                    return createFile(fileIndex);
+                });
     }
 
     /** Creates a file, unless it has been requested already. */

@@ -253,11 +253,13 @@ public final class FeedBenchmark {
                 workload.duration().toMillis() / 1e3,
                 bytesPerInterval * 1e9 / workload.flushInterval().toNanos(),
                 recorder.summarizeTotal(),
+                recorder.summarizeTotalPhases(),
                 faults.stream()
                         .map(fault -> new FeedReport.FaultResult(
                                 fault.name(),
                                 fault.startTime().toMillis() / 1e3,
-                                recorder.summarizeFault(fault.startTime())))
+                                recorder.summarizeFault(fault.startTime()),
+                                recorder.summarizeFaultPhases(fault.startTime())))
                         .toList(),
                 followLatency,
                 backgroundReads,

@@ -1,6 +1,7 @@
 package io.leasefs.benchmarks.feed;
 
 import io.leasefs.benchmarks.measurement.Measurement;
+import io.leasefs.benchmarks.measurement.PhaseSummary;
 import io.leasefs.benchmarks.measurement.ProcessMonitor.Usage;
 import io.leasefs.benchmarks.measurement.Report;
 import io.leasefs.benchmarks.measurement.WaitSummary;
@@ -26,6 +27,7 @@ public record FeedReport(
         double durationSeconds,
         double offeredBytesPerSecond,
         WaitSummary flushWait,
+        PhaseSummary flushPhases,
         List<FaultResult> faults,
         WaitSummary followLatency,
         @Nullable Measurement backgroundReads,
@@ -42,7 +44,7 @@ public record FeedReport(
         implements Report {
 
     /** The waits from the start of a fault to the start of the next. */
-    public record FaultResult(String name, double startSeconds, WaitSummary flushWait) {}
+    public record FaultResult(String name, double startSeconds, WaitSummary flushWait, PhaseSummary flushPhases) {}
 
     @Override
     public String formatText() {
@@ -64,6 +66,11 @@ public record FeedReport(
         if (exports != null) {
             appendRow(output, "exports at %.0f MB/s".formatted(exports.bytesPerSecond() / 1e6), exports.latency());
         }
+        flushPhases.worstFlushes().stream()
+                .findFirst()
+                .ifPresent(flush -> output.format(
+                        "worst flush: %.1f ms of %s %s%n",
+                        flush.phaseMillis().get(flush.cause()), flush.cause(), flush.server()));
         output.format("longest stall of the generator: %.1f ms%n", generatorStallMillis);
         output.format("failed streams: %d, incomplete flushes: %d%n", failedStreamCount, incompleteFlushCount);
         output.format("read back: %d bytes correct, %d files failed%n", verifiedBytes, failedVerificationCount);

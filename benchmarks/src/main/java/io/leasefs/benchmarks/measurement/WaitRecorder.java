@@ -5,8 +5,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.HdrHistogram.Histogram;
@@ -24,6 +26,8 @@ public final class WaitRecorder {
     private final Histogram total = new Histogram(3);
     private final NavigableMap<Long, Histogram> periodsByStartNanos = new TreeMap<>();
     private final NavigableMap<Long, Histogram> intervalsByIndex = new TreeMap<>();
+    private final PhaseRecorder totalPhases = new PhaseRecorder();
+    private final Map<Long, PhaseRecorder> phasesByStartNanos = new HashMap<>();
     private final long intervalNanos;
     private final WaitLog log;
 
@@ -38,12 +42,18 @@ public final class WaitRecorder {
         faultStartTimes.forEach(startTime -> periodsByStartNanos.put(startTime.toNanos(), new Histogram(3)));
     }
 
-    /** Records a flush, unless it was due during the warm-up. */
-    public synchronized void recordFlush(long dueNanos, long completeNanos) {
+    public void recordFlush(long dueNanos, long completeNanos) {
+        recordFlush(dueNanos, completeNanos, WaitCause.UNKNOWN);
+    }
+
+    /** Records a flush, unless it was due during the warm-up. Its phases count for the period in which it ended. */
+    public synchronized void recordFlush(long dueNanos, long completeNanos, WaitCause cause) {
         if (dueNanos < 0) {
             return;
         }
-        log.recordWait("flush", dueNanos, completeNanos);
+        log.recordFlush(dueNanos, completeNanos, cause);
+        totalPhases.recordFlush(dueNanos, completeNanos - dueNanos, cause);
+        getPeriodPhases(completeNanos).recordFlush(dueNanos, completeNanos - dueNanos, cause);
         long waitMicros = (completeNanos - dueNanos) / 1000;
         total.recordValue(waitMicros);
         periodsByStartNanos
@@ -70,6 +80,18 @@ public final class WaitRecorder {
     public synchronized WaitSummary summarizeFault(Duration startTime) {
         return WaitSummary.fromHistogram(
                 periodsByStartNanos.floorEntry(startTime.toNanos()).getValue());
+    }
+
+    public synchronized PhaseSummary summarizeTotalPhases() {
+        return totalPhases.summarizePhases();
+    }
+
+    public synchronized PhaseSummary summarizeFaultPhases(Duration startTime) {
+        return getPeriodPhases(startTime.toNanos()).summarizePhases();
+    }
+
+    private PhaseRecorder getPeriodPhases(long timeNanos) {
+        return phasesByStartNanos.computeIfAbsent(periodsByStartNanos.floorKey(timeNanos), _ -> new PhaseRecorder());
     }
 
     /** Writes one CSV row per interval, for the flushes that were due in it. */

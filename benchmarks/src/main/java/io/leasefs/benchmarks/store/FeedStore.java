@@ -1,10 +1,12 @@
 package io.leasefs.benchmarks.store;
 
+import io.leasefs.client.write.FlushTrace;
 import io.leasefs.protocol.runtime.EventLoop;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
@@ -66,5 +68,10 @@ public interface FeedStore extends AutoCloseable {
         CompletableFuture<?> appendBytes(int lengthBytes, boolean shouldFlush);
 
         CompletableFuture<?> closeFile();
+
+        /** Returns where the last flush spent its time, if the store reports it. */
+        default Optional<FlushTrace> getLastFlushTrace() {
+            return Optional.empty();
+        }
     }
 }

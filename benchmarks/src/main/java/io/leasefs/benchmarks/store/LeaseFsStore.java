@@ -7,6 +7,7 @@ import io.leasefs.client.ClientConfig;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.LeaseFsInputStream;
 import io.leasefs.client.write.AsyncWriter;
+import io.leasefs.client.write.FlushTrace;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.transport.EventLoopPool;
 import io.leasefs.protocol.transport.SocketNetwork;
@@ -19,6 +20,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -190,6 +192,11 @@ public final class LeaseFsStore implements FeedStore {
         @Override
         public CompletableFuture<?> closeFile() {
             return writer.close();
+        }
+
+        @Override
+        public Optional<FlushTrace> getLastFlushTrace() {
+            return writer.getLastFlushTrace();
         }
     }
 }

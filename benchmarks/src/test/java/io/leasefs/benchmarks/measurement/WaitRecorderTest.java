@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -41,6 +42,23 @@ class WaitRecorderTest {
                         "due_seconds,flush_count,p50_millis,p99_millis,max_millis",
                         "0.000,2,0.000,0.000,0.000",
                         "1.000,1,0.000,0.000,0.000");
+    }
+
+    @Test
+    void sumsPhasesOfAllFlushesAndOfSlowestPercent() {
+        for (int index = 0; index < 198; index++) {
+            recorder.recordFlush(0, 1_000_000, new WaitCause(0, Map.of("sync", 1_000_000L), "a:1"));
+        }
+        recorder.recordFlush(0, 9_000_000, new WaitCause(1, Map.of("sync", 1_000_000L, "network", 8_000_000L), "b:1"));
+        recorder.recordFlush(990_000_000, 1_020_000_000, new WaitCause(2, Map.of("leader", 30_000_000L), ""));
+
+        PhaseSummary summary = recorder.summarizeTotalPhases();
+        assertThat(summary.totalMillis()).isEqualTo(Map.of("sync", 199.0, "network", 8.0, "leader", 30.0));
+        assertThat(summary.slowestPercentMillis()).isEqualTo(Map.of("sync", 1.0, "network", 8.0, "leader", 30.0));
+        assertThat(summary.worstFlushes())
+                .map(flush -> flush.cause() + " " + flush.server())
+                .containsExactly("leader ", "network b:1", "sync a:1", "sync a:1", "sync a:1");
+        assertThat(recorder.summarizeFaultPhases(FIRST_FAULT).totalMillis()).isEqualTo(Map.of("leader", 30.0));
     }
 
     private void recordFlush(long dueMillis, long completeMillis) {

@@ -32,6 +32,7 @@ public final class PipelineService {
     final PipelinePool downstreamPool;
     final WatchRegistry watches;
     final WriteBufferLimiter bufferLimiter;
+    final LoopDelayMeter loopDelay;
     final WriteStatistics statistics = new WriteStatistics();
 
     /** The write and query streams of all connections. */
@@ -59,6 +60,7 @@ public final class PipelineService {
             ReaderConnections readers,
             long writeBufferBytes) {
         this.loop = loop;
+        this.loopDelay = new LoopDelayMeter(loop);
         this.network = network;
         this.localEndpoint = localEndpoint;
         this.volumes = volumes;

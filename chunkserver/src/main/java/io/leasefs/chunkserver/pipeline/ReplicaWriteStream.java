@@ -18,12 +18,14 @@ import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.LeaseId;
 import io.leasefs.protocol.wire.MemberStatus;
+import io.leasefs.protocol.wire.MemberTiming;
 import io.leasefs.protocol.wire.PipelineResponse;
 import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ServerEndpoint;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,6 +54,7 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
     private final ChunkId chunkId;
     private final PacketSequence receivedPackets = new PacketSequence();
     private final ArrayDeque<PendingAppend> pendingAppends = new ArrayDeque<>(2);
+    private final FlushTimer flushTimer = new FlushTimer();
     private @Nullable OpenReplica replica;
     private @Nullable WriteStream downstream;
     private Progress localProgress = Progress.getDefaultInstance();
@@ -232,6 +235,7 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
     @Override
     public void onDurable(Progress durable) {
         localProgress = durable;
+        flushTimer.recordSync(service.loop.getNanoTime());
         acknowledgePackets();
     }
 
@@ -249,6 +253,11 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
     public void onCreated() {
         isDownstreamCreated = true;
         acknowledgeCreation();
+    }
+
+    @Override
+    public void onTimings(List<MemberTiming> timings) {
+        flushTimer.recordDownstream(timings, service.loop.getNanoTime());
     }
 
     @Override
@@ -384,10 +393,12 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
         }
         Progress acknowledged = null;
         long releasedBytes = 0;
+        long arrivalNanos = 0;
         while (!pendingAppends.isEmpty() && isDurableEverywhere(pendingAppends.getFirst())) {
             PendingAppend append = pendingAppends.removeFirst();
             acknowledged = append.progress();
             releasedBytes += append.byteCount();
+            arrivalNanos = append.arrivalNanoTime();
             if (isHead() && acknowledged.getFlushPoint() > committedFlushPoint) {
                 committedFlushPoint = acknowledged.getFlushPoint();
                 service.recordFlush(
@@ -403,7 +414,11 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
         pendingBytes -= releasedBytes;
         hasAcknowledged = true;
         service.statistics.writtenBytes += releasedBytes;
-        session.sendResponse(streamId, PipelineResponse.newBuilder().setAcknowledged(acknowledged));
+        PipelineResponse.Builder response = PipelineResponse.newBuilder().setAcknowledged(acknowledged);
+        if (acknowledged.getFlushPoint() == acknowledged.getEndOffset()) {
+            flushTimer.addTimings(response, arrivalNanos, service.loopDelay);
+        }
+        session.sendResponse(streamId, response);
         if (isHead()) {
             replica.setCommitted(acknowledged);
             service.watches.notifyWatches(chunkId);

@@ -6,6 +6,7 @@ import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ErrorCode;
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -83,6 +84,11 @@ public final class AsyncWriter {
     /** Returns the file offset after the last byte that was copied. */
     public long getPosition() {
         return writer.buffer.getWrittenOffset();
+    }
+
+    /** Returns where the last completed flush spent its time. Flushes that ended together have the trace of the oldest. */
+    public Optional<FlushTrace> getLastFlushTrace() {
+        return Optional.ofNullable(writer.lastFlushTrace);
     }
 
     /** Returns the last acknowledged flush point. */

@@ -78,6 +78,11 @@ final class ChunkCreator {
         return attempts.size() > loggingCount;
     }
 
+    /** Returns whether the next chunk waits for an answer of the leader. */
+    boolean awaitsLeader() {
+        return loggingCount > 0 || (attempts.isEmpty() && allocation != null);
+    }
+
     /** Allocations do not overlap, because each must know the pipelines before it. */
     boolean canAllocate() {
         return allocation == null && queue.canAllocate(attempts.size(), loop.getNanoTime());

@@ -40,6 +40,8 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
     final WriteBuffer buffer;
     final CompletableFuture<Long> closeResult = new CompletableFuture<>();
 
+    volatile @Nullable FlushTrace lastFlushTrace;
+
     private final WriterGroup group;
     private final EventLoop loop;
     private final WriterLease lease;
@@ -51,6 +53,7 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
     private final ReservePlanner planner;
     private final ChunkCreator creator;
     private final ChunkSealer sealer;
+    private final FlushTracer tracer = new FlushTracer();
 
     /** Measures every wait for a server. It is read once per tick while there is one. */
     private final PauseTolerantClock waitClock;
@@ -217,6 +220,7 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
         needsReserves |= state.hasFlushed()
                 && (window.getFlushedLength() > previousFlushPoint || state.lastFlushPoint() == previousFlushPoint);
         long hedgeDelayNanos = sender.sendPackets(state, hasSpareReserve(state), nowNanos) - nowNanos;
+        finishTrace(previousFlushPoint);
         buffer.completeFlushes(window.getFlushedLength());
         long wakeUpNanos = NEVER;
         if (!state.isFinished() || !window.isEmpty()) {
@@ -229,6 +233,7 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
             closeFile();
             return;
         }
+        recordFlushPhase();
         boolean isWaiting = !window.isEmpty() || state.isFinished() || reserveResult != null;
         progressNanos = isWaiting ? Math.min(progressNanos, nowNanos) : NEVER;
         if (isWaiting || creator.awaitsReplicas()) {
@@ -236,6 +241,33 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
         }
         scheduleWakeUp(wakeUpNanos);
         failIfStalled(isWaiting ? nowNanos - progressNanos : 0);
+    }
+
+    private void finishTrace(long previousFlushPoint) {
+        WriteBuffer.PendingFlush flush = buffer.peekFlush();
+        if (flush != null && flush.flushPoint() <= window.getFlushedLength()) {
+            WriterChunk winner = flush.flushPoint() > previousFlushPoint ? sender.getFlushWinner() : null;
+            FlushTrace trace = tracer.finishTrace(flush.callNanos(), winner, loop.getNanoTime());
+            lastFlushTrace = trace;
+            group.slowFlushLog.recordFlush(path, trace, loop.getNanoTime());
+        }
+    }
+
+    private void recordFlushPhase() {
+        WriteBuffer.PendingFlush flush = buffer.peekFlush();
+        if (flush == null) {
+            return;
+        }
+        WriterChunk activeChunk = sender.getActiveChunk();
+        FlushPhase flushPhase;
+        if (window.isEmpty()) {
+            flushPhase = FlushPhase.QUEUE;
+        } else if (activeChunk == null || sender.needsChunk()) {
+            flushPhase = creator.awaitsLeader() ? FlushPhase.LEADER : FlushPhase.CREATION;
+        } else {
+            flushPhase = activeChunk.getSentOffset() < flush.flushPoint() ? FlushPhase.WINDOW : FlushPhase.NETWORK;
+        }
+        tracer.recordPhase(flushPhase, activeChunk, loop.getNanoTime());
     }
 
     private void recordHedge(WriterChunk winner) {

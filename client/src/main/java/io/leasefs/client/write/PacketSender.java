@@ -89,6 +89,9 @@ final class PacketSender {
     private boolean hasFlush;
     private boolean isHedgeOverdue;
 
+    /** The chunk that committed the last flush point. */
+    private @Nullable WriterChunk flushWinner;
+
     /** Creates a sender that passes each hedge that wins against a silent pipeline to {@code lossObserver}. */
     PacketSender(WriterGroup group, OpenChunks chunks, SendWindow window, Consumer<WriterChunk> lossObserver) {
         this.lossObserver = lossObserver;
@@ -116,6 +119,11 @@ final class PacketSender {
         return isHedgeOverdue || (receivers.isEmpty() && !window.isEmpty());
     }
 
+    @Nullable
+    WriterChunk getFlushWinner() {
+        return flushWinner;
+    }
+
     PipelineHealth getHealth() {
         return health;
     }
@@ -133,6 +141,7 @@ final class PacketSender {
             long flushedLength = window.getFlushedLength();
             if (!receiver.chunk.isRetired() && isContiguous(receiver) && window.acknowledgePackets(receiver.chunk)) {
                 receiver.windowPosition = window.getAcknowledgedPosition();
+                flushWinner = window.getFlushedLength() > flushedLength ? receiver.chunk : flushWinner;
                 chunks.retireChunksBefore(receiver.chunk);
                 long minProgressBytes = Math.min(MAX_DEFERRED_BYTES, group.transitLimit.getBytes()) / 2;
                 if (window.getFlushedLength() > flushedLength
@@ -246,7 +255,7 @@ final class PacketSender {
 
     private void startReceiver(WriterChunk chunk, long position, long nowNanos) {
         var receiver = new Receiver(chunk, position);
-        chunk.startReceiving(position, window.getStartOffset(position));
+        chunk.startReceiving(position, window.getStartOffset(position), group.eventLoop.getNanoTime());
         sendToReceiver(receiver, nowNanos);
         receiver.racePosition = Math.max(chunk.getSentPosition(), position + 1);
         receiver.startNanos = nowNanos + receiver.getTransferNanos(nowNanos);

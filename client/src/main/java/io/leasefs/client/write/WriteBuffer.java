@@ -44,11 +44,12 @@ final class WriteBuffer {
      */
     record State(long writtenOffset, long lastFlushPoint, boolean hasFlushed, boolean isBlocked, boolean isFinished) {}
 
-    private record PendingFlush(long flushPoint, CompletableFuture<Long> result) {}
+    /** {@code callNanos} is the time of the call. */
+    record PendingFlush(long flushPoint, long callNanos, CompletableFuture<Long> result) {}
 
     private sealed interface BlockedCall {}
 
-    private record BlockedFlush(CompletableFuture<Long> result) implements BlockedCall {}
+    private record BlockedFlush(long callNanos, CompletableFuture<Long> result) implements BlockedCall {}
 
     private record BlockedPacketStart(CaptureTime time) implements BlockedCall {}
 
@@ -195,9 +196,9 @@ final class WriteBuffer {
         }
         var result = new CompletableFuture<Long>();
         if (blockedCalls.isEmpty()) {
-            addFlush(result);
+            addFlush(group.eventLoop.getNanoTime(), result);
         } else {
-            blockedCalls.add(new BlockedFlush(result));
+            blockedCalls.add(new BlockedFlush(group.eventLoop.getNanoTime(), result));
         }
         return result;
     }
@@ -252,6 +253,11 @@ final class WriteBuffer {
         bufferedBytes -= batch.capacity();
         group.budget.release(batch.capacity());
         batch.release();
+    }
+
+    /** Returns the oldest flush that is not completed, unless it waits for memory. */
+    synchronized @Nullable PendingFlush peekFlush() {
+        return pendingFlushes.peek();
     }
 
     void completeFlushes(long flushedLength) {
@@ -342,8 +348,8 @@ final class WriteBuffer {
                 completedWrites.add(write);
             } else if (call instanceof BlockedPacketStart start) {
                 nextCaptureTime = start.time;
-            } else {
-                addFlush(((BlockedFlush) call).result);
+            } else if (call instanceof BlockedFlush flush) {
+                addFlush(flush.callNanos, flush.result);
             }
             blockedCalls.remove();
         }
@@ -434,10 +440,10 @@ final class WriteBuffer {
         group.budget.release(grantedBytes);
     }
 
-    private void addFlush(CompletableFuture<Long> result) {
+    private void addFlush(long callNanos, CompletableFuture<Long> result) {
         hasFlushed = true;
         addFlushPoint();
-        pendingFlushes.add(new PendingFlush(writtenOffset, result));
+        pendingFlushes.add(new PendingFlush(writtenOffset, callNanos, result));
         scheduleDrain();
     }
 

@@ -10,12 +10,14 @@ import io.leasefs.protocol.wire.CreateReplica;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.MemberStatus;
+import io.leasefs.protocol.wire.MemberTiming;
 import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ServerEndpoint;
 import io.netty.buffer.ByteBuf;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt to create a chunk and, once that is logged, the open chunk. It records its pipeline's responses, and the
@@ -47,11 +49,15 @@ final class WriterChunk implements WriteStream.Listener {
     private final ChunkSeal.Builder seal = ChunkSeal.newBuilder();
 
     private Progress lastAcknowledgement = Progress.getDefaultInstance();
+    private List<MemberTiming> memberTimings = List.of();
+    private @Nullable String suspectAddress;
     private boolean isCreated;
     private boolean isRetired;
     private boolean hasDeferredPackets;
     private long limitOffset;
     private long sentPosition;
+    private long sentOffset;
+    private long receiveStartNanos;
     private int packetCount;
 
     WriterChunk(WriterGroup group, CreateReplica replica, ChunkPlacement placement, Listener listener) {
@@ -82,9 +88,29 @@ final class WriterChunk implements WriteStream.Listener {
     }
 
     /** Ends the reserved state. The first packet will be the one at {@code position}, which has file offset {@code offset}. */
-    void startReceiving(long position, long offset) {
+    void startReceiving(long position, long offset, long loopNanos) {
+        receiveStartNanos = loopNanos;
         sentPosition = position;
         limitOffset = offset + replica.getCapacityBytes();
+    }
+
+    long getReceiveStartNanos() {
+        return receiveStartNanos;
+    }
+
+    boolean hasUncommittedPackets() {
+        return lastAcknowledgement.getEndOffset() < sentOffset;
+    }
+
+    /** Returns the timings of the last acknowledgement, head first. */
+    List<MemberTiming> getMemberTimings() {
+        return memberTimings;
+    }
+
+    /** Returns the member that has failed, has not answered a probe, or has reported a slow disk. */
+    @Nullable
+    String getSuspectAddress() {
+        return probe.isPending() ? replica.getMembers(probe.getAnswerCount()).getAddress() : suspectAddress;
     }
 
     boolean isReserved() {
@@ -108,9 +134,14 @@ final class WriterChunk implements WriteStream.Listener {
 
     /** Counts a packet that is about to be sent. The last one that fits is left for an empty flush packet. */
     void countPacket(long endOffset) {
+        sentOffset = endOffset;
         if (++packetCount == Packets.MAX_CHUNK_PACKET_COUNT - 1) {
             limitOffset = endOffset;
         }
+    }
+
+    long getSentOffset() {
+        return sentOffset;
     }
 
     long getSentPosition() {
@@ -208,6 +239,11 @@ final class WriterChunk implements WriteStream.Listener {
     }
 
     @Override
+    public void onTimings(List<MemberTiming> timings) {
+        memberTimings = timings;
+    }
+
+    @Override
     public void onAcknowledged(Progress progress) {
         lastAcknowledgement = progress;
         probe.cancelDeadline();
@@ -233,7 +269,7 @@ final class WriterChunk implements WriteStream.Listener {
         if (isMember(status) && status.getDelayNanos() == 0) {
             suspects.clearSuspect(memberIds.get(status.getMemberIndex()), Cause.DISK);
         } else if (isMember(status)) {
-            suspects.addSuspect(memberIds.get(status.getMemberIndex()), Cause.DISK);
+            addSuspect(memberIds.get(status.getMemberIndex()), Cause.DISK);
         }
         listener.advanceStream();
     }
@@ -242,9 +278,16 @@ final class WriterChunk implements WriteStream.Listener {
     public void onFailure(Failure failure) {
         retire();
         if (failure.getCode() != ErrorCode.LEASE_LOST && failure.getSuspectStorageId() != 0) {
-            suspects.addSuspect(failure.getSuspectStorageId(), Cause.CONNECTION);
+            addSuspect(failure.getSuspectStorageId(), Cause.CONNECTION);
         }
         listener.onBroken(this, failure);
+    }
+
+    private void addSuspect(long storageId, Cause cause) {
+        suspects.addSuspect(storageId, cause);
+        if (memberIds.contains(storageId)) {
+            suspectAddress = replica.getMembers(memberIds.indexOf(storageId)).getAddress();
+        }
     }
 
     private boolean isMember(MemberStatus status) {

@@ -34,6 +34,7 @@ public final class WriterGroup {
     final PipelineHealth sharedHealth = new PipelineHealth();
     final TransitLimit transitLimit = new TransitLimit();
 
+    final SlowFlushLog slowFlushLog = new SlowFlushLog();
     final CloseQueue closeQueue;
 
     /** The next pipelines of the recordings that have just closed. A new file takes one over, and with it three connections. */

@@ -3,10 +3,12 @@ package io.leasefs.protocol.pipeline;
 import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.MemberStatus;
+import io.leasefs.protocol.wire.MemberTiming;
 import io.leasefs.protocol.wire.PipelineRequest;
 import io.leasefs.protocol.wire.PipelineResponse;
 import io.leasefs.protocol.wire.Progress;
 import io.netty.buffer.ByteBuf;
+import java.util.List;
 
 /** Creates a replica on one pipeline member, and on the members after it, and appends packets to it. */
 public final class WriteStream extends PipelineStream {
@@ -16,6 +18,9 @@ public final class WriteStream extends PipelineStream {
 
         /** Reports cumulative progress that is durable on the peer and on every member after it. */
         void onAcknowledged(Progress progress);
+
+        /** Precedes each {@link #onAcknowledged}, with its {@code PipelineResponse.timings}, which may be empty. */
+        default void onTimings(List<MemberTiming> timings) {}
 
         /** Delivers one member's answer to {@link WriteStream#sendProbe}. */
         default void onMemberStatus(MemberStatus status) {}
@@ -69,7 +74,10 @@ public final class WriteStream extends PipelineStream {
     void handleResponse(PipelineResponse response) {
         switch (response.getBodyCase()) {
             case CREATED -> listener.onCreated();
-            case ACKNOWLEDGED -> listener.onAcknowledged(response.getAcknowledged());
+            case ACKNOWLEDGED -> {
+                listener.onTimings(response.getTimingsList());
+                listener.onAcknowledged(response.getAcknowledged());
+            }
             case MEMBER_STATUS -> {
                 if (response.getMemberStatus().hasDelayNanos()) {
                     listener.onMemberDelay(response.getMemberStatus());
