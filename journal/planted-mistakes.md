@@ -62,6 +62,22 @@ until its receiver has accepted a later term. "Before" and "after" are single sa
 `log-store-syncs-index-with-seal` omits the sync between the index and the seal record instead of merging their batches, which would need the
 index's address before the batch is laid out. A power loss can tear the same bytes.
 
+### After the journal replaced the shared log
+
+Six mistakes then survived 100 seeds. Four of them had needed 61 to 265 seeds before, so that alone proved no loss of power, but each depended on a rare coincidence.
+One sequence had really weakened: the late create finds its disk by the next write to a data disk, and with a journal device there is none.
+
+| mistake | change | seeds of `--scenarios` |
+|---|---|---|
+| fence or query ignores the pipeline id | `LateCreateScenario` | 2 |
+| an offline disk or a dead server counts as destroyed; one restarted replica is trusted | `OldReplicaScenario` | 31, 87, 31 |
+| a prefix replica serves nothing | the same, with the other two replicas damaged in that prefix | 1 |
+| a header states a pending flush | each sent header is compared with the acknowledgements. Before, only a stuck recovery showed it | 4 |
+| every repair is urgent | `HeadroomChecker` believed the command's own flag. With one server lost, no copy may now be urgent | 12 |
+| a synced hole, or an invalid survivor, counts as interrupted | the first survived 300 scenarios: it needs three invalid copies of a packet that only pipelined flushes follow. The probabilities of waits and flips are now drawn per run | 6, 62 |
+
+`journal-reused-before-stored-trim` needed no change, and takes 171 full seeds.
+
 ## Wrong checks
 
 - Reads without a barrier first failed `availability`: a writer was told that its valid lease was lost. A stale answer to a renewal or

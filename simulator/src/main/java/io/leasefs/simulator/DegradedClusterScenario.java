@@ -9,8 +9,10 @@ import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.CopyReplica;
 import io.leasefs.protocol.wire.ReplicaState;
-import io.leasefs.testkit.InvariantViolation;
+import io.leasefs.protocol.wire.ReportCommand;
+import io.leasefs.testkit.Envelope;
 import io.leasefs.testkit.Scheduler;
 import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.servers.ClusterOptions;
@@ -51,9 +53,7 @@ final class DegradedClusterScenario {
         client = cluster.createClient();
     }
 
-    /** No server of another cluster may be running on {@code scheduler}. */
-    static void runScenario(Scheduler scheduler) {
-        scheduler.writeTrace("SCENARIO degraded cluster");
+    static void runScenario(Scheduler scheduler) throws LeaseFsException {
         var settings =
                 new MetadataSettings(CHUNK_BYTES, Duration.ofSeconds(10), DEAD_SERVER_TIMEOUT, Duration.ofMinutes(10));
         var cluster = new SimulatedCluster(
@@ -65,11 +65,7 @@ final class DegradedClusterScenario {
                                 ClusterOptions.DEFAULT.chunkServerSettings().withJournalBytes(Journal.MIN_SIZE_BYTES)));
         new HeadroomChecker(cluster).startChecking();
         cluster.startServers();
-        try {
-            new DegradedClusterScenario(cluster).loseServer();
-        } catch (LeaseFsException error) {
-            throw new InvariantViolation("availability", "a call in a degraded cluster failed: " + error.getMessage());
-        }
+        new DegradedClusterScenario(cluster).loseServer();
     }
 
     private void loseServer() throws LeaseFsException {
@@ -86,6 +82,7 @@ final class DegradedClusterScenario {
                     server -> server.getDisks().getFirst().limitFreeBytes(random.nextLong(12, 16) * CHUNK_BYTES));
             servers.forEach(SimulatedNode::restartProcess);
             cluster.runFor(Duration.ofSeconds(3));
+            cluster.getNetwork().observeSends(DegradedClusterScenario::checkNoUrgentCopy);
         } else {
             startFlapping(servers.get(1), servers.get(2));
         }
@@ -117,6 +114,16 @@ final class DegradedClusterScenario {
                     isFull);
             cluster.runFor(Duration.ofSeconds(1));
         }
+    }
+
+    /** With one server lost, no chunk is down to its last replica. */
+    private static void checkNoUrgentCopy(Envelope envelope) {
+        checkInvariant(
+                !(envelope.message() instanceof ReportCommand command)
+                        || command.getCopiesList().stream().noneMatch(CopyReplica::getIsUrgent),
+                "repair-headroom",
+                "the copy of a chunk with two replicas may take the headroom in %s",
+                envelope);
     }
 
     private void deleteOldestFile() throws LeaseFsException {

@@ -10,18 +10,21 @@ import io.leasefs.protocol.PacketHeader;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
-import io.leasefs.testkit.InvariantViolation;
+import io.leasefs.protocol.wire.PipelineRequest;
+import io.leasefs.protocol.wire.PipelineResponse;
 import io.leasefs.testkit.Scheduler;
 import io.leasefs.testkit.SimulatedDisk;
 import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.servers.ClusterOptions;
 import io.leasefs.testkit.servers.SimulatedChunkServer;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAccumulator;
 
 /**
  * All members of an open chunk lose power, and each may lose acknowledged packets, which is beyond P1. The file must then keep every
@@ -70,34 +73,30 @@ final class ExcessDamageScenario {
         scheduler = cluster.getScheduler();
     }
 
-    /** Returns the outcome, for the statistics. No server of another cluster may be running on {@code scheduler}. */
-    static String runScenario(Scheduler scheduler) {
-        scheduler.writeTrace("SCENARIO excess damage");
+    /** Returns the outcome, for the statistics. */
+    static String runScenario(Scheduler scheduler) throws LeaseFsException {
         var cluster =
                 new SimulatedCluster(scheduler, ClusterOptions.DEFAULT.withServerCounts(1, Protocols.REPLICA_COUNT));
         cluster.startServers();
         var scenario = new ExcessDamageScenario(cluster);
-        try {
-            scenario.writeRecording();
-            return scenario.checkRecovery(scenario.damageReplicas());
-        } catch (LeaseFsException error) {
-            throw new InvariantViolation(
-                    "availability", "a call of the excess damage scenario failed: " + error.getMessage());
-        }
+        scenario.writeRecording();
+        return scenario.checkRecovery(scenario.damageReplicas());
     }
 
     /** Each flush is one packet. A flush that does not wait for the previous one cannot state it as acknowledged. */
     private void writeRecording() throws LeaseFsException {
+        checkSentHeaders();
         SimulatedClient client = cluster.createClient();
         SimulatedClient.BlockingWriter writer = client.createFile(PATH);
         writer.writeAndFlush(drawPayload());
         cluster.runFor(Duration.ofSeconds(1));
         cluster.getChunkServers()
                 .forEach(server -> snapshots.add(server.getDisks().getFirst().takeSnapshot()));
+        double waitProbability = scheduler.drawElement(List.of(0.0, 0.5, 1.0));
         for (int count = scheduler.getRandom().nextInt(1, MAX_FLUSH_COUNT); count > 0; count--) {
             writer.writeBytes(drawPayload());
             CompletableFuture<Long> flush = writer.getAsyncWriter().flush();
-            if (count == 1 || scheduler.drawChance(0.5)) {
+            if (count == 1 || scheduler.drawChance(waitProbability)) {
                 cluster.waitForResult(flush);
             }
         }
@@ -111,6 +110,30 @@ final class ExcessDamageScenario {
             // The leader then no longer knows the flushes that heartbeats have reported.
             cluster.getMetadataServers().forEach(SimulatedNode::cutPower);
         }
+    }
+
+    /** A recovery waits for the flush point that a header states, so the writer must have received its acknowledgement. */
+    private void checkSentHeaders() {
+        var acknowledgedFlushPoint = new LongAccumulator(Math::max, 0);
+        cluster.getNetwork().observeDeliveries(envelope -> {
+            if (envelope.message() instanceof PipelineResponse response
+                    && cluster.getNode(envelope.destination()) instanceof SimulatedClient) {
+                acknowledgedFlushPoint.accumulate(response.getAcknowledged().getFlushPoint());
+            }
+        });
+        cluster.getNetwork().rewriteMessages(delivery -> {
+            if (delivery.message() instanceof PipelineRequest request && request.hasAppend()) {
+                ByteBuf packets = Unpooled.wrappedBuffer(delivery.payload());
+                for (int index = 0; index < packets.writerIndex(); index += Packets.getPacketLength(packets, index)) {
+                    checkInvariant(
+                            Packets.getAcknowledgedFlushPoint(packets, index) <= acknowledgedFlushPoint.get(),
+                            DurabilityChecker.NAME,
+                            "the header at offset %d states a flush point that is not acknowledged",
+                            Packets.getStartOffset(packets, index));
+                }
+            }
+            return List.of(delivery);
+        });
     }
 
     /** The payload starts with an intact packet of the same file and offset, as a replica of another lease would. */
@@ -129,10 +152,12 @@ final class ExcessDamageScenario {
     /** Returns the greatest acknowledged flush point that the remaining packets state. */
     private long damageReplicas() {
         long commonOffset = drawPacketOffset();
+        double flipProbability = scheduler.drawElement(List.of(0.2, 0.8));
         long acknowledgedFlushPoint = 0;
         for (SimulatedChunkServer server : cluster.getChunkServers()) {
-            Fault fault =
-                    scheduler.drawChance(0.3) ? Fault.FLIPPED_BIT : scheduler.drawElement(List.of(Fault.values()));
+            Fault fault = scheduler.drawChance(flipProbability)
+                    ? Fault.FLIPPED_BIT
+                    : scheduler.drawElement(List.of(Fault.values()));
             long offset = fault == Fault.ROLLBACK
                     ? flushPoints.get(1)
                     : scheduler.drawChance(0.9) ? commonOffset : drawPacketOffset();

@@ -13,7 +13,6 @@ import io.leasefs.protocol.wire.PipelineResponse;
 import io.leasefs.protocol.wire.ReadRequest;
 import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.testkit.Envelope;
-import io.leasefs.testkit.InvariantViolation;
 import io.leasefs.testkit.MessageRule;
 import io.leasefs.testkit.Scheduler;
 import io.leasefs.testkit.SimulatedNetwork;
@@ -43,18 +42,11 @@ final class LateFenceScenario {
         network = cluster.getNetwork();
     }
 
-    /** No server of another cluster may be running on {@code scheduler}. */
-    static void runScenario(Scheduler scheduler) {
-        scheduler.writeTrace("SCENARIO late fence");
+    static void runScenario(Scheduler scheduler) throws LeaseFsException {
         var cluster =
                 new SimulatedCluster(scheduler, ClusterOptions.DEFAULT.withServerCounts(1, Protocols.REPLICA_COUNT));
         cluster.startServers();
-        try {
-            new LateFenceScenario(cluster).recoverBehindLateFence();
-        } catch (LeaseFsException error) {
-            throw new InvariantViolation(
-                    "availability", "a call of the late fence scenario failed: " + error.getMessage());
-        }
+        new LateFenceScenario(cluster).recoverBehindLateFence();
     }
 
     private void recoverBehindLateFence() throws LeaseFsException {

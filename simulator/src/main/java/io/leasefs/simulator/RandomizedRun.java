@@ -60,6 +60,11 @@ public final class RandomizedRun {
         return runSimulation(scheduler, RandomizedRun::runRestores);
     }
 
+    /** Runs only a {@link Scenario}, which about half of the seeds of {@link #runSimulation} end with. */
+    public static Result runScenarioSimulation(Scheduler scheduler) {
+        return runSimulation(scheduler, RandomizedRun::runScenario);
+    }
+
     /** Runs ingest servers and cameras, which no seed of {@link #runSimulation} has. */
     public static Result runIngestSimulation(Scheduler scheduler) {
         return runSimulation(scheduler, run -> {
@@ -117,21 +122,19 @@ public final class RandomizedRun {
         new LivenessChecker(cluster, workload).checkRecovery(operator);
 
         // These draws come last, so that the scenarios change nothing in the run before them.
-        if (scheduler.drawChance(0.05)) {
-            cluster.getServers().forEach(SimulatedNode::cutPower);
-            LateFenceScenario.runScenario(scheduler);
-            statistics.countEvent("late fence scenarios");
-        } else if (scheduler.drawChance(0.25)) {
-            cluster.getServers().forEach(SimulatedNode::cutPower);
+        cluster.getServers().forEach(SimulatedNode::cutPower);
+        if (scheduler.drawChance(0.25)) {
             runRestores();
-        } else if (scheduler.drawChance(0.4)) {
-            cluster.getServers().forEach(SimulatedNode::cutPower);
-            statistics.countEvent("excess damage scenarios, " + ExcessDamageScenario.runScenario(scheduler));
-        } else if (scheduler.drawChance(0.15)) {
-            cluster.getServers().forEach(SimulatedNode::cutPower);
-            DegradedClusterScenario.runScenario(scheduler);
-            statistics.countEvent("degraded cluster scenarios");
+        } else if (scheduler.drawChance(0.6)) {
+            runScenario();
         }
+    }
+
+    /** Excess damage has the most cases, so it is drawn most often. */
+    private void runScenario() {
+        Scenario scenario =
+                scheduler.drawChance(0.5) ? Scenario.EXCESS_DAMAGE : scheduler.drawElement(List.of(Scenario.values()));
+        scenario.runScenario(scheduler, statistics);
     }
 
     private void runRestores() {

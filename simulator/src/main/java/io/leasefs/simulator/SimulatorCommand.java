@@ -39,6 +39,9 @@ public final class SimulatorCommand implements Callable<Integer> {
     @Option(names = "--restores", description = "Run only the phase that restores backups, in every seed.")
     private boolean runsRestoresOnly;
 
+    @Option(names = "--scenarios", description = "Run only a short scripted scenario, in every seed.")
+    private boolean runsScenariosOnly;
+
     @Option(names = "--ingest", description = "Run ingest servers and cameras instead.")
     private boolean runsIngest;
 
@@ -78,6 +81,9 @@ public final class SimulatorCommand implements Callable<Integer> {
     private RandomizedRun.Result runSeed(Scheduler scheduler) {
         if (runsIngest) {
             return RandomizedRun.runIngestSimulation(scheduler);
+        }
+        if (runsScenariosOnly) {
+            return RandomizedRun.runScenarioSimulation(scheduler);
         }
         return runsRestoresOnly
                 ? RandomizedRun.runRestoreSimulation(scheduler)

@@ -24,11 +24,12 @@ import javax.tools.ToolProvider;
  *
  * @param expectedChecks the simulator checks that a consequence of this defect violates, or {@code none} for a
  *     harmless change that must pass every seed
+ * @param options the options of the simulator that select the phase in which the defect shows
  */
-record Mistake(String name, List<String> expectedChecks, List<Replacement> replacements) {
+record Mistake(String name, List<String> expectedChecks, List<String> options, List<Replacement> replacements) {
     private static final String DIRECTORY = "simulator/mistakes";
     private static final String SUFFIX = ".mistake";
-    private static final Pattern HEADER = Pattern.compile("(?:# .*\\n)+checks: (.+)\\n");
+    private static final Pattern HEADER = Pattern.compile("(?:# .*\\n)+checks: (.+)\\n(?:options: (.+)\\n)?");
     private static final Pattern REPLACEMENT = Pattern.compile("\\nfile: (.+)\\n((?:- .+\\n)+)((?:\\+ .+\\n)*)");
     private static final Pattern LINE_PREFIX = Pattern.compile("(?m)^[-+] ");
 
@@ -56,6 +57,8 @@ record Mistake(String name, List<String> expectedChecks, List<Replacement> repla
             throw new IOException("mistake " + name + " must start with \"# \" lines and a \"checks: \" line");
         }
         List<String> expectedChecks = Splitter.on(", ").splitToList(matcher.group(1));
+        List<String> options =
+                matcher.group(2) == null ? List.of() : Splitter.on(' ').splitToList(matcher.group(2));
         var replacements = new ArrayList<Replacement>();
         do {
             int offset = matcher.end();
@@ -67,7 +70,7 @@ record Mistake(String name, List<String> expectedChecks, List<Replacement> repla
                     LINE_PREFIX.matcher(matcher.group(2)).replaceAll(""),
                     LINE_PREFIX.matcher(matcher.group(3)).replaceAll("")));
         } while (matcher.end() < text.length());
-        return new Mistake(name, expectedChecks, replacements);
+        return new Mistake(name, expectedChecks, options, replacements);
     }
 
     /**

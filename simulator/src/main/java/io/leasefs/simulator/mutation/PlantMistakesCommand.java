@@ -148,6 +148,7 @@ public final class PlantMistakesCommand implements Callable<Integer> {
         command.add("--class-path=" + classDirectory + File.pathSeparator + System.getProperty("java.class.path"));
         command.add(SimulatorCommand.class.getName());
         command.addAll(List.of(arguments));
+        command.addAll(mistake.options());
         if (mistake.expectedChecks().getFirst().startsWith("ingest-")) {
             command.add("--ingest");
         }
