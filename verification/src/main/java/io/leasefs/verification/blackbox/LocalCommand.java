@@ -59,6 +59,9 @@ final class LocalCommand extends HistoryCommand {
             description = "Use three zones of N chunk servers, at least 2. Default: six servers without zones.")
     int zoneSize;
 
+    @Option(names = "--disks", paramLabel = "N", description = "The data directories of each chunk server. Default: 1.")
+    int diskCount = 1;
+
     @Option(
             names = "--disk-size",
             paramLabel = "SIZE",
@@ -85,6 +88,7 @@ final class LocalCommand extends HistoryCommand {
                     "--metadata-servers must be 3 or 5, got %s",
                     metadataServerCount);
             checkArgument(zoneSize == 0 || zoneSize >= 2, "--zone-size must be at least 2, got %s", zoneSize);
+            checkArgument(diskCount >= 1 && diskCount <= 12, "--disks must be between 1 and 12, got %s", diskCount);
             for (FaultType type : faultTypes) {
                 findMissingOption(type).ifPresent(option -> {
                     throw new IllegalArgumentException("the fault %s needs %s".formatted(type, option));
@@ -94,8 +98,9 @@ final class LocalCommand extends HistoryCommand {
             throw createUsageError(String.valueOf(e.getMessage()));
         }
         Path parentDirectory = historyFile.toAbsolutePath().resolveSibling(".").normalize();
-        ClusterSettings settings =
-                SETTINGS.withMetadataServerCount(metadataServerCount).withTls(hasTls);
+        ClusterSettings settings = SETTINGS.withMetadataServerCount(metadataServerCount)
+                .withDiskCount(diskCount)
+                .withTls(hasTls);
         if (zoneSize > 0) {
             settings = settings.withChunkServerCount(ProxiedCluster.ZONE_COUNT * zoneSize)
                     .withZoneCount(ProxiedCluster.ZONE_COUNT);
@@ -121,6 +126,8 @@ final class LocalCommand extends HistoryCommand {
     private Optional<String> findMissingOption(FaultType type) {
         return switch (type) {
             case FILL_DISKS -> Optional.of("--disk-size").filter(_ -> diskSizeBytes == 0);
+            case DELETE_LIVE_JOURNAL -> Optional.of("--journal-devices").filter(_ -> !hasJournalDevices);
+            case DETACH_DISKS -> Optional.of("--disks above 1").filter(_ -> diskCount == 1);
             case ISOLATE_ZONE, KILL_ZONE, DESTROY_ZONE ->
                 Optional.of("--zone-size").filter(_ -> zoneSize == 0);
             default -> Optional.empty();

@@ -4,6 +4,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.leasefs.cli.cluster.LocalNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Empties and rolls back the directories of a node. A directory itself stays, because it may be a mount point. */
@@ -23,6 +24,14 @@ final class DirectoryFaults {
 
     static void emptyDirectory(Path directory) throws IOException {
         MoreFiles.deleteDirectoryContents(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+
+    static void deleteJournalFiles(Path directory) throws IOException {
+        try (var paths = Files.newDirectoryStream(directory, "*.journal")) {
+            for (Path path : paths) {
+                Files.deleteIfExists(path);
+            }
+        }
     }
 
     /** Replaces the contents of {@code directory} with those that {@link #saveCopy} has saved. */

@@ -6,6 +6,7 @@ import io.leasefs.cli.common.Deadline;
 import io.leasefs.protocol.wire.StorageStatus;
 import io.leasefs.verification.blackbox.fault.LinkProxy.Link;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import java.util.stream.IntStream;
 final class FaultInjection {
     private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(2);
     private static final double BLOCKED_LINK_FRACTION = 0.15;
+    private static final Duration DISK_FAILURE_TIMEOUT = Duration.ofSeconds(5);
     private static final int FLAP_COUNT = 4;
     private static final long MAX_REMAINING_BYTES = 16 << 20;
 
@@ -92,6 +94,8 @@ final class FaultInjection {
             case FLAP_CHUNK_SERVERS -> flapChunkServers();
             case FILL_DISKS -> fillDisks();
             case WIPE_JOURNAL, ROLL_BACK_JOURNAL, SWAP_JOURNALS -> damageJournals(type);
+            case DELETE_LIVE_JOURNAL -> deleteLiveJournals();
+            case DETACH_DISKS -> detachDisks();
             case ISOLATE_ZONE, KILL_ZONE, DESTROY_ZONE -> failZone(type);
         }
         log.accept("undone");
@@ -187,6 +191,33 @@ final class FaultInjection {
         // A recovery that trusts the damaged servers would close its file now.
         Thread.sleep(duration);
         cluster.startNodes(killed);
+    }
+
+    /** The servers keep running, and must notice the loss by themselves. */
+    private void deleteLiveJournals() throws IOException, InterruptedException {
+        List<LocalNode> damaged = pickNodes(listDamageableServers(), DAMAGED_CHUNK_SERVER_COUNT);
+        waitForRepair();
+        log.accept("deleting the journals of " + damaged);
+        for (LocalNode server : damaged) {
+            DirectoryFaults.deleteJournalFiles(proxiedCluster.getJournalDirectory(server));
+        }
+        Thread.sleep(duration);
+    }
+
+    /** One disk of each of up to three running servers disappears, for long enough to leave service, and returns intact. */
+    private void detachDisks() throws IOException, InterruptedException {
+        int diskCount = cluster.getSettings().diskCount();
+        List<Path> disks = pickNodes(cluster.getChunkServers(), 3).stream()
+                .map(server -> server.getDataDirectory().resolve("disk-" + random.nextInt(1, diskCount + 1)))
+                .toList();
+        log.accept("detaching " + disks);
+        for (Path disk : disks) {
+            Files.move(disk, Path.of(disk + ".detached"));
+        }
+        Thread.sleep(duration.plus(DISK_FAILURE_TIMEOUT));
+        for (Path disk : disks) {
+            Files.move(Path.of(disk + ".detached"), disk);
+        }
     }
 
     private List<LocalNode> listDamageableServers() {

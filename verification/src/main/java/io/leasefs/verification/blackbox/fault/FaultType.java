@@ -30,6 +30,8 @@ public enum FaultType {
     WIPE_JOURNAL(Target.CHUNK),
     ROLL_BACK_JOURNAL(Target.CHUNK),
     SWAP_JOURNALS(Target.CHUNK),
+    DELETE_LIVE_JOURNAL(Target.CHUNK),
+    DETACH_DISKS(Target.CHUNK),
     ISOLATE_ZONE(Target.values()),
     KILL_ZONE(Target.values()),
     DESTROY_ZONE(Target.values());
