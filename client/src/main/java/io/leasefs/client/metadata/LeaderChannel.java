@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 final class LeaderChannel implements MetadataPeer.Listener {
     private static final long TICK_NANOS = Duration.ofMillis(50).toNanos();
     private static final long RETRY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
-    private static final long PROBE_DELAY_NANOS = Duration.ofMillis(150).toNanos();
+    private static final long MAX_SILENCE_NANOS = ProbeDelay.MIN_NANOS;
     private static final long MAX_SLOW_CALL_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long MAX_PROBE_INTERVAL_NANOS = Duration.ofMillis(300).toNanos();
 
@@ -57,6 +57,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
     private final Map<Long, MetadataCall> callsInFlight = new HashMap<>();
     private final List<String> configuredAddresses;
     private final MembershipWatcher membershipWatcher;
+    private final ProbeDelay probeDelay = new ProbeDelay();
     private Membership membership = Membership.getDefaultInstance();
     private @Nullable MetadataPeer leader;
     private EventLoop.@Nullable Timer tickTimer;
@@ -184,6 +185,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
             return;
         }
         call.callId = 0;
+        probeDelay.recordResponse(clock.getNanos() - call.sendNanos, loop.getNanoTime());
         if (!ResponseValidator.isValidResponse(call.request, response)) {
             // As after a lost response, the call is repeated on a new connection.
             peer.onClose(LeaseFsException.createFailure(
@@ -274,6 +276,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
 
     private void forgetLeader() {
         leader = null;
+        probeDelay.reset();
         callsInFlight.clear();
         for (MetadataCall call : calls) {
             call.callId = 0;
@@ -309,9 +312,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
     private void probePeers(MetadataCall call) {
         long nowNanos = clock.getNanos();
         long waitNanos = nowNanos - call.startNanos;
-        long pingIntervalNanos = call.isRenewal()
-                ? Math.max(RENEWAL_PROBE_DELAY_NANOS, Math.min(waitNanos, renewalIntervalNanos) / 2)
-                : Longs.constrainToRange(waitNanos / 8, TICK_NANOS, MAX_PROBE_INTERVAL_NANOS);
+        long pingIntervalNanos = getPingIntervalNanos(call, waitNanos);
         if (leader != null && shouldProbeOnlyLeader(leader, call, nowNanos)) {
             leader.sendPing(++lastCallId, pingIntervalNanos);
             return;
@@ -322,6 +323,15 @@ final class LeaderChannel implements MetadataPeer.Listener {
                 peer.sendPing(++lastCallId, pingIntervalNanos);
             }
         }
+    }
+
+    private long getPingIntervalNanos(MetadataCall call, long waitNanos) {
+        if (call.isRenewal()) {
+            return Math.max(RENEWAL_PROBE_DELAY_NANOS, Math.min(waitNanos, renewalIntervalNanos) / 2);
+        }
+        return leader == null
+                ? Longs.constrainToRange(waitNanos / 8, TICK_NANOS, MAX_PROBE_INTERVAL_NANOS)
+                : probeDelay.getPingIntervalNanos(waitNanos, loop.getNanoTime());
     }
 
     private List<MetadataPeer> choosePeersToConnect(MetadataCall call, long nowNanos) {
@@ -353,7 +363,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
             }
             return waitNanos < call.searchDelayNanos;
         }
-        return knownLeader.getSilenceNanos(nowNanos) < PROBE_DELAY_NANOS
+        return knownLeader.getSilenceNanos(nowNanos) < MAX_SILENCE_NANOS
                 && nowNanos - Math.max(leaderFoundNanos, calls.iterator().next().startNanos) < MAX_SLOW_CALL_NANOS;
     }
 
@@ -387,7 +397,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
         }
         isLeaderAbsent = !calls.isEmpty()
                 && nowNanos - calls.iterator().next().startNanos >= MAX_SLOW_CALL_NANOS
-                && (leader == null || leader.getSilenceNanos(nowNanos) >= PROBE_DELAY_NANOS);
+                && (leader == null || leader.getSilenceNanos(nowNanos) >= MAX_SILENCE_NANOS);
         if (calls.isEmpty()) {
             tickTimer = null;
             disconnectFollowers();
@@ -403,8 +413,9 @@ final class LeaderChannel implements MetadataPeer.Listener {
     }
 
     private boolean needsProbe(MetadataCall call, long waitNanos) {
-        long delayNanos =
-                call.isRenewal() ? Math.min(RENEWAL_PROBE_DELAY_NANOS, renewalIntervalNanos / 4) : PROBE_DELAY_NANOS;
+        long delayNanos = call.isRenewal()
+                ? Math.min(RENEWAL_PROBE_DELAY_NANOS, renewalIntervalNanos / 4)
+                : probeDelay.getNanos(loop.getNanoTime());
         return leader == null || waitNanos >= delayNanos;
     }
 

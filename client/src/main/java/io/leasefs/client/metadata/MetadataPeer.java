@@ -35,7 +35,7 @@ final class MetadataPeer implements ConnectionListener<MetadataResponse> {
     private static final Duration REACHABLE_SILENCE_TIMEOUT = Duration.ofSeconds(30);
 
     private static final long MIN_PING_REPEAT_NANOS = Duration.ofMillis(500).toNanos();
-    private static final long MAX_PING_REPEAT_NANOS = Duration.ofSeconds(3).toNanos();
+    private static final long MAX_PING_REPEAT_NANOS = Duration.ofSeconds(8).toNanos();
 
     /** A follower announces its own election, so these pings only find new members and broken connections. */
     private static final long FOLLOWER_PING_INTERVAL_NANOS =
@@ -112,7 +112,11 @@ final class MetadataPeer implements ConnectionListener<MetadataResponse> {
                 connection != null && connection.detectsUnreachableHost() ? REACHABLE_SILENCE_TIMEOUT : SILENCE_TIMEOUT;
         long intervalNanos = Math.max(minIntervalNanos, isFollower ? FOLLOWER_PING_INTERVAL_NANOS : 0);
         if (pingCallId != 0) {
-            intervalNanos = Longs.constrainToRange(silenceNanos / 2, MIN_PING_REPEAT_NANOS, MAX_PING_REPEAT_NANOS);
+            // The interval doubles, or the repetitions of all clients would keep a slow leader from ever answering.
+            intervalNanos = Longs.constrainToRange(
+                    Math.max(minIntervalNanos, lastPingNanos - silenceStartNanos),
+                    MIN_PING_REPEAT_NANOS,
+                    MAX_PING_REPEAT_NANOS);
         }
         if (silenceNanos > timeout.toNanos()) {
             onClose(LeaseFsException.createFailure(ErrorCode.TIMEOUT, "no response for %d s", timeout.toSeconds()));

@@ -12,6 +12,18 @@ import io.leasefs.testkit.SimulatedProcess;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.runtime.ConnectionListener;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.wire.Failure;
+import io.leasefs.testkit.SimulatedHost;
+import io.netty.buffer.ByteBuf;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
 class LeaderChannelTest extends SimulatedClientFixture {
     @Test
@@ -30,6 +42,58 @@ class LeaderChannelTest extends SimulatedClientFixture {
         assertThat(renewal).isNotDone();
         channel.close();
         assertFailure(status, ErrorCode.UNAVAILABLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 300, 1000})
+    void waitingClientsLeaveMostOfBusyLeaderToCalls(int clientCount) {
+        int callsPerClient = 10;
+        long serviceNanos = Duration.ofMillis(3).toNanos();
+        SimulatedHost leaderHost = cluster.getNetwork().addHost("busy-leader");
+        SimulatedProcess leaderProcess = leaderHost.startProcess();
+        EventLoop leaderLoop = leaderProcess.createLoop();
+        var queueEndNanos = new AtomicLong();
+        var requestCount = new AtomicInteger();
+        leaderProcess.listen(Protocols.METADATA, () -> leaderLoop, connection -> new ConnectionListener<>() {
+            @Override
+            public void onMessage(MetadataRequest request, ByteBuf payload) {
+                connection.markAuthenticated();
+                requestCount.incrementAndGet();
+                long nowNanos = cluster.getScheduler().getNanoTime();
+                queueEndNanos.set(Math.max(queueEndNanos.get(), nowNanos) + serviceNanos);
+                leaderLoop.schedule(
+                        queueEndNanos.get() - nowNanos,
+                        () -> connection.send(MetadataResponse.newBuilder()
+                                .setCallId(request.getCallId())
+                                .build()));
+            }
+
+            @Override
+            public void onClose(Failure cause) {}
+        });
+        SimulatedProcess process = requireNonNull(writerClient.getHost().getProcess());
+        List<LeaderChannel> channels = new ArrayList<>();
+        for (int index = 0; index < clientCount; index++) {
+            var channel = new LeaderChannel(process.createLoop(), process, List.of(leaderHost.getAddress()), Token.NONE);
+            channels.add(channel);
+            cluster.waitUntil(startCalls(channel, 1)::isDone);
+        }
+        requestCount.set(0);
+
+        CompletableFuture<?>[] sequences = channels.stream()
+                .map(channel -> startCalls(channel, callsPerClient))
+                .toArray(CompletableFuture[]::new);
+        cluster.waitUntil(CompletableFuture.allOf(sequences)::isDone);
+
+        assertThat(sequences).allMatch(sequence -> !sequence.isCompletedExceptionally());
+        assertThat(requestCount.get()).isLessThan(2 * clientCount * callsPerClient);
+        channels.forEach(LeaderChannel::close);
+    }
+
+    private static CompletableFuture<MetadataResponse> startCalls(LeaderChannel channel, int callCount) {
+        CompletableFuture<MetadataResponse> call =
+                startCall(channel, MetadataRequest.newBuilder().setCloseSessionId(1));
+        return callCount == 1 ? call : call.thenCompose(response -> startCalls(channel, callCount - 1));
     }
 
     private static CompletableFuture<MetadataResponse> startCall(
