@@ -7,6 +7,7 @@ describes the code of its time, and some of the commits that it names are not in
 
 ## Measurements
 
+- [where-the-time-goes](where-the-time-goes.md): the main job on 2,500 servers, beside the limit of its machines
 - [reference-workload](reference-workload.md): why the main job is measured on a cluster with hard disks, and its runs
 - [flush-on-a-network](flush-on-a-network.md): what a flush and a read wait for on separate machines, and the limits of those machines
 - [figures-of-the-first-release](figures-of-the-first-release.md): the figures of 0.1.0, and the definitions of machines Q and L

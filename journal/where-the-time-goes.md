@@ -11,3 +11,66 @@ Six storage machines come first, to find how many servers one machine holds at t
 
 At the real bit rates, a generator's tunnel carried 221 of the offered 393 MB/s. At a quarter of them, 18 servers on eight cores kept up. So the full run has
 2,508 servers on 209 machines of four cores, 30 generators and three metadata servers, at a quarter of the bit rates and the chunk size.
+
+## Method
+
+```sh
+benchmarks/scripts/reference-workload plan DIRECTORY --metadata ... --generators ... --chunk ... --readers ... --servers-per-host 12 --zones 3 --domains 21 \
+  --model-disks --skip-network-faults --relay --no-prefill --read-rate 0 --journal-directory --chunk-setting journal.size=128MiB --rate-scale 0.25 \
+  --time-scale 0.8 --prepare-seconds 70 --scenarios none,server-paused,leader-killed,rack-paused,roll-over,zone-killed
+```
+
+- **Real:** 2,508 chunk server processes, 9,029 feeds with a client each, TLS, the sockets and the faults. Every byte is read back.
+- **Smaller than the customer's:** the bytes, at 2.3 of 9 GB/s. The namespace is empty, and there are no reads.
+- **Modelled:** each server's hard disk and SSD, over a tmpfs.
+- **Machines:** AMD EPYC virtual machines on shared hosts, whose traffic passes through single-threaded tunnels. The hosts withheld 12% of the cores' time from a mean
+  machine, and over 60% from the worst. The chunk servers run with the first compiler and the serial collector only, so that twelve fit on one machine.
+- **The limit** of a flush is one trip through three machines and one sync of 0.5 ms. `measure-relay` measures that trip beside the feeds, with 40 KB and without TLS, 600 times per second.
+
+Each table is one run.
+
+## Before the work on the flush wait
+
+Commit d1ba3b46. Each period has 20 s, and a "machine" in the first table is one of 29 generators. Waits are in ms.
+
+| Period | Flush: p50; p99 | Limit: p50; p99 | Worst flush of the median machine; 90%; the last | The slowest 1% waited for |
+|---|---|---|---|---|
+| no fault | 26; 480 | 18; 212 | 368; 562; 19,625 | the first hop 42%, an earlier flush 29%, the generator's timer 17% |
+| 12 servers paused | 24; 476 | 18; 305 | 337; 497; 30,625 | an earlier flush 55%, the first hop 28% |
+| leader killed | 24; 681 | 17; 275 | 313; 1,402; 37,625 | an earlier flush 39%, the first hop 36% |
+| a rack of 120 paused | 24; 951 | 17; 320 | 470; 1,207; 40,403 | an earlier flush 69%, the first hop 19% |
+| roll-over of all feeds, its first flush | **25,747; 37,263** | 3 round trips and 3 commits, about 100 | 37,925; 40,248; 42,678 | **the leader** |
+| a zone of 828 killed | not measurable: the roll-over lasted through it | | | |
+
+| Phase | Half of the machines | 90% | The last | Limit |
+|---|---|---|---|---|
+| twelve chunk servers start on four cores | 8.5 s | 10.8 s | 17.4 s | |
+| a generator closes its files and reads 10.7 GB back | 54 s | 74 s | 78 s | 31 to 48 s, at the 221 to 348 MB/s of a tunnel |
+
+| Without a fault, % of the time | Computing in LeaseFS | Other computing: tunnels, kernel | Withheld by the host | Idle | Hard disk busy | SSD busy | Sent, MB/s |
+|---|---|---|---|---|---|---|---|
+| storage machine | 29 | 12 | 12 | 47 | 9 | 2 | 22 |
+| generator | 24 | 15 | 17 | 44 | | | 78 |
+| metadata server | 19 | 19 | 15 | 47 | | | 2 |
+
+A mean flush without a fault spent 18 ms on the first hop, 15 between members, 6 in syncs and 2 waiting for a server's loop.
+
+**Why the last were last.** Without a fault, the median flush is within 1.5 times the limit. Of 29 generators, 24 had a p99 of 128 to 180 ms, which is below the relay's.
+The tail is slower machines: the host withheld 53% of the cores of one generator, whose fastest feeds then fell up to 40 s behind, and four more, with 10 to 43% withheld, had waits of 1.6 to 3 s. One generator started 49 s
+late, and had not finished reading back when the run ended. It is in none of the waits, and its bytes are unverified. No other feed failed, and all their 311 GB were correct.
+
+**The hard case is the roll-over,** in which the machines wait: storage machines received a quarter of their usual bytes. Closing took 0.9 s at the median and creating 1.1 s. The first chunk then waited
+22.7 s for the leader, and 76 ms for its replicas. About 300 first flushes completed per second. There were also three elections without a fault, each while the leader's link was congested.
+
+### Pings
+
+A client whose call was late by 150 ms pinged the leader every 50 to 300 ms, and after 1 s both followers too. With 9,000 waiting clients, the pings compete with the calls that they wait for.
+`LeaderChannelTest` models a leader that serves one request in 3 ms, in arrival order, for clients that make ten calls each. Requests per call, of which 1 is the limit:
+
+| Clients | Wait without pings | Before | The first ping waits for twice the last response time | An unanswered ping's interval also doubles |
+|---|---|---|---|---|
+| 100 | 0.3 s | 2.7 | 1.13 | 1.13 |
+| 300 | 0.9 s | not finished in 10 minutes | 1.34 | 1.28 |
+| 1,000 | 3 s | not finished | not finished | 1.61 |
+
+The price is that a client of a slow leader notices its failure later, by up to twice the last response time. A recording client does not depend on that, because the new leader announces itself.

@@ -4,26 +4,26 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.client.simulation.SimulatedClientFixture;
-import io.leasefs.protocol.security.Token;
-import io.leasefs.protocol.wire.ErrorCode;
-import io.leasefs.protocol.wire.MetadataRequest;
-import io.leasefs.protocol.wire.MetadataResponse;
-import io.leasefs.testkit.SimulatedProcess;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.runtime.ConnectionListener;
 import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.security.Token;
+import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.testkit.SimulatedHost;
+import io.leasefs.testkit.SimulatedProcess;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LeaderChannelTest extends SimulatedClientFixture {
     @Test
@@ -74,7 +74,8 @@ class LeaderChannelTest extends SimulatedClientFixture {
         SimulatedProcess process = requireNonNull(writerClient.getHost().getProcess());
         List<LeaderChannel> channels = new ArrayList<>();
         for (int index = 0; index < clientCount; index++) {
-            var channel = new LeaderChannel(process.createLoop(), process, List.of(leaderHost.getAddress()), Token.NONE);
+            var channel =
+                    new LeaderChannel(process.createLoop(), process, List.of(leaderHost.getAddress()), Token.NONE);
             channels.add(channel);
             cluster.waitUntil(startCalls(channel, 1)::isDone);
         }
