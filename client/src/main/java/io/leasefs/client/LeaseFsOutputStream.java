@@ -2,6 +2,7 @@ package io.leasefs.client;
 
 import io.leasefs.client.write.AsyncWriter;
 import io.leasefs.protocol.CaptureTime;
+import io.leasefs.protocol.wire.FileLease;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
@@ -99,6 +100,10 @@ public final class LeaseFsOutputStream extends OutputStream {
     /** Returns the client's wall clock, for capture times. */
     public InstantSource getClock() {
         return () -> Instant.ofEpochMilli(writer.getWallClockMillis());
+    }
+
+    FileLease getLease() {
+        return writer.getLease();
     }
 
     public long getFileId() {

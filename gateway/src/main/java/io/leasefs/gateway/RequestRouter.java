@@ -63,7 +63,7 @@ final class RequestRouter implements HttpServer.RequestHandler {
         this.gatewaySecret = config.credentials().deriveGatewaySecret();
         this.corsPolicy = config.corsPolicy();
         this.downloads = new DownloadHandler(timer);
-        this.s3 = new S3Handler(sharedClient, admission, downloads, config.s3ServesPrefixes());
+        this.s3 = new S3Handler(sharedClient, admission, downloads, config.s3ServesPrefixes(), gatewaySecret);
         this.uploads = new UploadHandler(timer, config.flushInterval(), admission);
         this.resumableUploads = new TusHandler(sharedClient, timer, config.flushInterval(), config.limits(), pauses);
     }
@@ -78,6 +78,7 @@ final class RequestRouter implements HttpServer.RequestHandler {
             exchange.getArrival().confirmArrival();
         }
         if (S3Handler.isSigned(exchange)) {
+            exchange.getArrival().confirmArrival();
             s3.handleRequest(exchange);
         } else if (requestPath.equals(READINESS_PATH)) {
             sendReadiness(exchange);

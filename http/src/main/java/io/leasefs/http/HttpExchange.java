@@ -19,6 +19,10 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.eclipse.jetty.http.HttpField;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
@@ -179,6 +183,13 @@ public final class HttpExchange {
         return String.join(",", request.getHeaders().getValuesList(name));
     }
 
+    /** Returns the names of the request's headers, in lower case. */
+    public Set<String> getHeaderNames() {
+        return request.getHeaders().stream()
+                .map(HttpField::getLowerCaseName)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
     /** Returns the {@code Range} header, or the empty string. RFC 9110 defines it only for GET. */
     public String getRangeHeader() {
         return isHeadRequest() && !hasRangeOnHead ? "" : getHeaderList("Range");
@@ -243,6 +254,13 @@ public final class HttpExchange {
 
     public void setHeader(String name, String value) {
         response.getHeaders().put(name, value);
+    }
+
+    /** Has no effect once the headers have been sent. */
+    public void removeHeader(String name) {
+        if (!response.isCommitted()) {
+            response.getHeaders().remove(name);
+        }
     }
 
     void setHeaderIfAbsent(String name, String value) {

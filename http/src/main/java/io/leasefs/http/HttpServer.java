@@ -187,6 +187,8 @@ public final class HttpServer implements AutoCloseable {
         configuration.setInputBufferSize(HttpExchange.BUFFER_BYTES);
         // The cache of a connection's header fields would cost about 100 KiB.
         configuration.setHeaderCacheSize(0);
+        // Jetty would otherwise change the case of well-known values, which an AWS signature covers.
+        configuration.setHeaderCacheCaseSensitive(true);
         // File names may contain "%", ";" and "\". Only HttpExchange.getPath interprets a path, so none is ambiguous.
         configuration.setUriCompliance(UriCompliance.UNSAFE);
         var http = new HttpConnectionFactory(configuration);

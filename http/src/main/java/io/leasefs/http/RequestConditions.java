@@ -11,17 +11,23 @@ import org.eclipse.jetty.http.HttpDateTime;
 import org.eclipse.jetty.http.HttpStatus;
 import org.jspecify.annotations.Nullable;
 
-/** The preconditions of one request, which are evaluated in the order of RFC 9110, section 13.2.2. */
-public record RequestConditions(HttpExchange exchange) {
+/** The preconditions of one request, which are evaluated in the order of RFC 9110, section 13.2.2. The name of each header
+ * starts with {@code headerPrefix}, as for the source of an S3 copy.
+ */
+public record RequestConditions(HttpExchange exchange, String headerPrefix) {
     private static final Pattern ENTITY_TAG = Pattern.compile("(W/)?\"[^\"]*\"");
     private static final String IF_MATCH = "If-Match";
     private static final String IF_NONE_MATCH = "If-None-Match";
     private static final String IF_UNMODIFIED_SINCE = "If-Unmodified-Since";
 
+    public RequestConditions(HttpExchange exchange) {
+        this(exchange, "");
+    }
+
     /** Returns whether the request has a header that {@link #checkEdit} evaluates. */
     public boolean hasEditConditions() {
         return Stream.of(IF_MATCH, IF_NONE_MATCH, IF_UNMODIFIED_SINCE)
-                .anyMatch(name -> !exchange.getHeaderList(name).isEmpty());
+                .anyMatch(name -> !getHeaderList(name).isEmpty());
     }
 
     /** Returns whether {@link #checkEdit} may compare a date. */
@@ -41,8 +47,8 @@ public record RequestConditions(HttpExchange exchange) {
 
     /** Returns whether the conditions of an edit hold for every version of an existing resource. */
     public boolean requiresOnlyExistence() {
-        return exchange.getHeaderList(IF_MATCH).equals("*")
-                && exchange.getHeaderList(IF_NONE_MATCH).isEmpty();
+        return getHeaderList(IF_MATCH).equals("*")
+                && getHeaderList(IF_NONE_MATCH).isEmpty();
     }
 
     /** Refuses a request that changes the resource with status 412. {@code current} is null if it does not exist. */
@@ -68,11 +74,7 @@ public record RequestConditions(HttpExchange exchange) {
     /** Like {@link #setValidators}, and returns true after sending status 304. */
     public boolean trySendNotModified(Validators current) throws IOException {
         setValidators(current);
-        // Only the exact date matches. A later one may be that of a replaced file, because the leader's clock can
-        // decrease.
-        boolean isNotModified = exchange.getHeaderList(IF_NONE_MATCH).isEmpty()
-                ? hasDate(current, parseDate("If-Modified-Since"))
-                : hasExcludedEntityTag(current);
+        boolean isNotModified = isNotModified(current);
         if (isNotModified) {
             exchange.sendNotModified();
         }
@@ -88,8 +90,28 @@ public record RequestConditions(HttpExchange exchange) {
         return value.isEmpty() || value.equals(current.entityTag());
     }
 
+    /** Refuses a request with status 412 if a GET with its conditions would not get the content. */
+    public void checkSource(Validators current) throws IOException {
+        checkUnchanged(current);
+        if (isNotModified(current)) {
+            throw createFailure(IF_NONE_MATCH + " or If-Modified-Since");
+        }
+    }
+
+    private boolean isNotModified(Validators current) {
+        // Only the exact date matches. A later one may be that of a replaced file, because the leader's clock can
+        // decrease.
+        return getHeaderList(IF_NONE_MATCH).isEmpty()
+                ? hasDate(current, parseDate("If-Modified-Since"))
+                : hasExcludedEntityTag(current);
+    }
+
+    private String getHeaderList(String name) {
+        return exchange.getHeaderList(headerPrefix + name);
+    }
+
     private void checkUnchanged(@Nullable Validators current) throws IOException {
-        String expectedTags = exchange.getHeaderList(IF_MATCH);
+        String expectedTags = getHeaderList(IF_MATCH);
         if (!expectedTags.isEmpty()) {
             if (current == null || !(expectedTags.equals("*") || requiresEntityTag(current.entityTag()))) {
                 throw createFailure(IF_MATCH);
@@ -101,7 +123,7 @@ public record RequestConditions(HttpExchange exchange) {
 
     private boolean hasExcludedEntityTag(Validators current) {
         List<String> tags = listEntityTags(IF_NONE_MATCH);
-        return exchange.getHeaderList(IF_NONE_MATCH).equals("*")
+        return getHeaderList(IF_NONE_MATCH).equals("*")
                 || tags.contains(current.entityTag())
                 || tags.contains("W/" + current.entityTag());
     }
@@ -116,13 +138,13 @@ public record RequestConditions(HttpExchange exchange) {
 
     /** Returns null if the header is missing or invalid. */
     private @Nullable Instant parseDate(String headerName) {
-        String value = exchange.getHeader(headerName);
+        String value = exchange.getHeader(headerPrefix + headerName);
         long dateMillis = value.isEmpty() ? -1 : HttpDateTime.parseToEpoch(value);
         return dateMillis == -1 ? null : Instant.ofEpochMilli(dateMillis);
     }
 
     private List<String> listEntityTags(String headerName) {
-        String value = exchange.getHeaderList(headerName);
+        String value = getHeaderList(headerName);
         // Some S3 clients remove the quotes of a tag, and S3 accepts that.
         return ENTITY_TAG
                 .matcher(value.isEmpty() || value.contains("\"") ? value : '"' + value + '"')

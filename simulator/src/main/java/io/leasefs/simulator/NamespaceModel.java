@@ -138,6 +138,7 @@ final class NamespaceModel {
                 yield paths.restorePath(request.getRestore().getPath());
             }
             case FEED,
+                    OBJECT,
                     CHANGE_FEEDS,
                     FENCE_UPLOAD,
                     RESUME_UPLOAD,

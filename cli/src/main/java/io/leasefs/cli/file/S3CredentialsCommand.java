@@ -2,6 +2,7 @@ package io.leasefs.cli.file;
 
 import io.leasefs.cli.common.ClientCommand;
 import io.leasefs.client.LeaseFsClient;
+import io.leasefs.client.ObjectClient;
 import io.leasefs.protocol.wire.S3Credentials;
 import java.io.IOException;
 import picocli.CommandLine.Command;
@@ -14,9 +15,13 @@ public final class S3CredentialsCommand extends ClientCommand {
     @Option(names = "--json", description = "Print one JSON object, in the format of AWS's credential_process.")
     boolean isJson;
 
+    @Option(names = "--write", description = "Print other keys, which can also write what this token may write.")
+    boolean canWrite;
+
     @Override
     protected void runWithClient(LeaseFsClient client) throws IOException {
-        S3Credentials credentials = client.getS3Credentials();
+        S3Credentials credentials =
+                canWrite ? new ObjectClient(client).getWriteCredentials() : client.getS3Credentials();
         if (isJson) {
             stdout.printJson(json -> {
                 json.writeNumberField("Version", 1);

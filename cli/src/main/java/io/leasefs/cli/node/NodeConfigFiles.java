@@ -38,6 +38,7 @@ public final class NodeConfigFiles {
     public static final String PARTITION_HOLD_TIMEOUT = "partition.hold.timeout";
     public static final String TRASH_PERIOD = "trash.period";
     private static final String TRASH_MAX_FILES = "trash.max.files";
+    private static final String MULTIPART_TIMEOUT = "multipart.timeout";
     private static final String REPLICA_SETS = "replica.sets";
     private static final String IMAGE_THRESHOLD = "image.threshold";
     private static final String BACKUP_DIRECTORY = "backup.directory";
@@ -88,6 +89,10 @@ public final class NodeConfigFiles {
                     "bounds the memory of the trash: it holds this many deleted files, and this many expired"
                             + " ones, beside its largest tree. Beyond that, entries are [purged"
                             + " early](../guides/retention-and-trash.md#trash)"),
+            Setting.createDuration(
+                    MULTIPART_TIMEOUT,
+                    MetadataSettings.DEFAULT.trash().multipartTimeout(),
+                    "a [multipart upload](s3.md#multipart-uploads) is removed after this time without a part"),
             Setting.createValue(
                     REPLICA_SETS,
                     MetadataSettings.DEFAULT_REPLICA_SETS_PER_SERVER,
@@ -243,7 +248,8 @@ public final class NodeConfigFiles {
                         file.getValue(
                                 TRASH_MAX_FILES,
                                 Long::parseLong,
-                                defaults.trash().maxFileCount())),
+                                defaults.trash().maxFileCount()),
+                        file.getDuration(MULTIPART_TIMEOUT, defaults.trash().multipartTimeout())),
                 file.getInteger(REPLICA_SETS, defaults.replicaSetsPerServer()));
     }
 

@@ -8,9 +8,11 @@ import io.leasefs.protocol.wire.DirectoryPage;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.EditResult;
 import io.leasefs.protocol.wire.LeaseGrant;
+import io.leasefs.protocol.wire.ListParts;
 import io.leasefs.protocol.wire.MetadataRequestOrBuilder;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.OpenChunk;
+import io.leasefs.protocol.wire.PartPage;
 import io.leasefs.protocol.wire.SealedChunk;
 import io.leasefs.protocol.wire.SessionGrant;
 import java.time.Duration;
@@ -66,7 +68,10 @@ final class ResponseValidator {
                         && (response.getHoldPage().getHoldsCount() > 0
                                 || !response.getHoldPage().getHasMore());
             case CREATE_READ_LINK -> response.hasReadLink();
-            case GET_S3_CREDENTIALS -> response.hasS3Credentials();
+            case LIST_MULTIPART_UPLOADS -> response.hasMultipartUploadPage();
+            case LIST_PARTS ->
+                response.hasPartPage() && isValidPartPage(request.getListParts(), response.getPartPage());
+            case GET_S3_CREDENTIALS, GET_S3_WRITE_CREDENTIALS -> response.hasS3Credentials();
             case REDEEM_READ_LINK, REDEEM_S3_SIGNATURE -> response.hasRedeemedAccess();
             case GET_STATUS -> response.hasClusterStatus();
             case PING, RENEW_SESSION_ID, CLOSE_SESSION_ID, REPORT_BAD_REPLICA, ADMIN, BODY_NOT_SET -> true;
@@ -99,6 +104,13 @@ final class ResponseValidator {
                                 ? Utf8Order.compareStrings(lastName, startAfterName)
                                 : lastName.compareTo(startAfterName))
                         > 0;
+    }
+
+    private static boolean isValidPartPage(ListParts request, PartPage page) {
+        return !page.getHasMore()
+                || request.getMaxPartCount() == 0
+                || (page.getPartsCount() > 0
+                        && page.getParts(page.getPartsCount() - 1).getPartNumber() > request.getStartAfterPartNumber());
     }
 
     private static boolean isValidChunkList(ChunkList list) {

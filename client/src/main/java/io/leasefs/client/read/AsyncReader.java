@@ -11,6 +11,7 @@ import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.error.NotFoundException;
 import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.InodeStatus;
 import io.leasefs.protocol.wire.ListChunks;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -90,7 +91,12 @@ public final class AsyncReader {
 
     /** Returns the times at the open, which are unknown unless it was by path. */
     public PathTimes getPathTimes() {
-        return layout.getPathTimes();
+        return PathTimes.fromStatus(layout.getFirstStatus());
+    }
+
+    /** Returns the leader's answer at the open. */
+    public InodeStatus getFirstStatus() {
+        return layout.getFirstStatus();
     }
 
     /** Returns the visible length, which includes every flush that completed before this call. */

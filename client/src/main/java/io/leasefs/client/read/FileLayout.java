@@ -4,6 +4,7 @@ import io.leasefs.protocol.ChunkVersion;
 import io.leasefs.protocol.PipelineIds;
 import io.leasefs.protocol.wire.AccessGrant;
 import io.leasefs.protocol.wire.ChunkList;
+import io.leasefs.protocol.wire.InodeStatus;
 import io.leasefs.protocol.wire.SealedChunk;
 import java.util.Collection;
 import java.util.Map;
@@ -34,7 +35,7 @@ final class FileLayout {
     private volatile boolean isFileOpen;
     private volatile long modificationTimeMillis;
     private volatile long writerEpoch;
-    private volatile PathTimes pathTimes = PathTimes.UNKNOWN;
+    private volatile InodeStatus firstStatus = InodeStatus.getDefaultInstance();
 
     /** Returns the grant of the latest chunk list. */
     AccessGrant getGrant() {
@@ -72,15 +73,15 @@ final class FileLayout {
         return writerEpoch;
     }
 
-    PathTimes getPathTimes() {
-        return pathTimes;
+    InodeStatus getFirstStatus() {
+        return firstStatus;
     }
 
     /** Adds what an observation shows, up to {@code provenLength}. */
     void addObservation(ChunkList list, Collection<OpenChunkWatch> watches, long provenLength) {
         if (firstLoggedLength < 0) {
             firstLoggedLength = list.getStatus().getLength();
-            pathTimes = PathTimes.fromStatus(list.getStatus());
+            firstStatus = list.getStatus();
         } else if (isFileOpen != list.getStatus().getIsOpen()
                 || modificationTimeMillis != list.getStatus().getModificationTimeMillis()) {
             hasStatusChanged = true;

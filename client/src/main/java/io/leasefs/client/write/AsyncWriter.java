@@ -4,6 +4,7 @@ import io.leasefs.client.runtime.ClientLoop;
 import io.leasefs.protocol.CaptureTime;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.FileLease;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.Optional;
@@ -75,6 +76,10 @@ public final class AsyncWriter {
     /** Returns the client's wall clock, for capture times. */
     public long getWallClockMillis() {
         return loop.getEventLoop().getWallClockMillis();
+    }
+
+    public FileLease getLease() {
+        return writer.getLease();
     }
 
     public long getFileId() {

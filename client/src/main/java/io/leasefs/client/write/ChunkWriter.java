@@ -9,6 +9,7 @@ import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.runtime.PauseTolerantClock;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.FileLease;
 import io.leasefs.protocol.wire.LeaseGrant;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -101,6 +102,10 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
         this.creator =
                 new ChunkCreator(group, lease, grant.getNextChunkIndex(), preferredIds, waitClock::getNanos, this);
         this.sealer = new ChunkSealer(group, lease, chunks, window, buffer.captureRuns, this);
+    }
+
+    FileLease getLease() {
+        return lease.lease();
     }
 
     long getFileId() {

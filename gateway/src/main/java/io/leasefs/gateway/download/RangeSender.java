@@ -31,7 +31,12 @@ public final class RangeSender {
     /** Sends the visible bytes. A range within the proven length does not wait for an unknown end. */
     public static void sendFile(HttpExchange exchange, RequestedPath target, LeaseFsInputStream input)
             throws IOException {
-        String contentType = ContentTypes.getContentType(target.path());
+        sendFile(exchange, target, input, ContentTypes.getContentType(target.path()));
+    }
+
+    public static void sendFile(
+            HttpExchange exchange, RequestedPath target, LeaseFsInputStream input, String contentType)
+            throws IOException {
         if (input.isLengthLowerBound() && trySendProvenRange(exchange, contentType, input)) {
             return;
         }
@@ -46,7 +51,8 @@ public final class RangeSender {
      * Sends a range of the earlier prefix that {@code If-Match} names, with that prefix's tag and length. Returns false for any
      * other request. S3 clients download in ranges with that header, and could otherwise never finish a growing file.
      */
-    public static boolean trySendEarlierPrefix(HttpExchange exchange, RequestedPath target, LeaseFsInputStream input)
+    public static boolean trySendEarlierPrefix(
+            HttpExchange exchange, RequestedPath target, LeaseFsInputStream input, String contentType)
             throws IOException {
         List<String> entityTags = new RequestConditions(exchange).listRequiredEntityTags();
         FileVersion version = entityTags.size() == 1 ? FileVersion.parseEntityTag(entityTags.getFirst()) : null;
@@ -65,8 +71,7 @@ public final class RangeSender {
         if (!target.hasPrefix(input, version, version.length())) {
             return false;
         }
-        sendContent(
-                exchange, ContentTypes.getContentType(target.path()), version.length(), validators, openFile(input));
+        sendContent(exchange, contentType, version.length(), validators, openFile(input));
         return true;
     }
 

@@ -17,12 +17,12 @@ public record RequestedPath(LeaseFsClient client, String path, InstantSource wal
         return Validators.forFile(getVersion(input, length), getModificationDate(input));
     }
 
-    FileVersion getVersion(LeaseFsInputStream input, long length) {
+    public FileVersion getVersion(LeaseFsInputStream input, long length) {
         return new FileVersion(input.getFileId(), new InodeClient(client).getWriterEpoch(input), length);
     }
 
     /** Returns whether the first {@code length} bytes of {@code input} are those that its file had at the epoch of {@code version}. */
-    boolean hasPrefix(LeaseFsInputStream input, FileVersion version, long length) throws IOException {
+    public boolean hasPrefix(LeaseFsInputStream input, FileVersion version, long length) throws IOException {
         var inodeClient = new InodeClient(client);
         return version.fileId() == input.getFileId()
                 && length <= input.getKnownLength()

@@ -1,5 +1,6 @@
 package io.leasefs.gateway.s3;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.primitives.Longs;
 import io.leasefs.client.FileStatus;
@@ -18,7 +19,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Answers ListObjectsV2, and ListObjects, which rclone uses by default. */
+/** Answers ListObjectsV2, ListObjects, which rclone uses by default, and ListObjectVersions, with one version per key. */
 record ObjectListing(LeaseFsClient client, String bucket, Map<String, String> parameters, boolean servesPrefixes) {
     static final ImmutableSet<String> PARAMETER_NAMES = ImmutableSet.of(
             "list-type",
@@ -29,7 +30,13 @@ record ObjectListing(LeaseFsClient client, String bucket, Map<String, String> pa
             "marker",
             "start-after",
             "continuation-token",
-            "fetch-owner");
+            "fetch-owner",
+            "versions",
+            "key-marker",
+            "version-id-marker");
+
+    /** The storage class of a file that is open for writing or in recovery. Every S3 client shows this field. */
+    static final String OPEN_STORAGE_CLASS = "OPEN";
 
     private static final int MAX_KEY_COUNT = 1000;
 
@@ -45,7 +52,7 @@ record ObjectListing(LeaseFsClient client, String bucket, Map<String, String> pa
         boolean isTruncated = page.hasMore();
         FileStatus marker = entries.isEmpty() && maxKeyCount > 0 ? findDirectoryMarker() : null;
 
-        var xml = new XmlDocument("ListBucketResult", true)
+        var xml = new XmlDocument(listsVersions() ? "ListVersionsResult" : "ListBucketResult", true)
                 .addElement("Name", bucket)
                 .addKey("Prefix", encodeKey(prefix))
                 .addElement("MaxKeys", maxKeyCount)
@@ -53,10 +60,13 @@ record ObjectListing(LeaseFsClient client, String bucket, Map<String, String> pa
         addParameter(xml, "Delimiter", "delimiter");
         addParameter(xml, "EncodingType", "encoding-type");
         addParameter(xml, "Marker", "marker");
+        addParameter(xml, "KeyMarker", "key-marker");
         addParameter(xml, "StartAfter", "start-after");
         addParameter(xml, "ContinuationToken", "continuation-token");
         if (isTruncated && isVersion2()) {
             xml.addElement("NextContinuationToken", ContinuationTokens.encodeToken(getKey(entries.getLast())));
+        } else if (isTruncated && listsVersions()) {
+            xml.addKey("NextKeyMarker", encodeKey(getKey(entries.getLast()))).addElement("NextVersionIdMarker", "null");
         } else if (isTruncated) {
             xml.addKey("NextMarker", encodeKey(getKey(entries.getLast())));
         }
@@ -120,17 +130,30 @@ record ObjectListing(LeaseFsClient client, String bucket, Map<String, String> pa
     }
 
     private void addObject(XmlDocument xml, String key, FileStatus file) {
-        xml.openElement("Contents")
-                .addKey("Key", encodeKey(key))
+        if (listsVersions()) {
+            xml.openElement("Version").addElement("VersionId", "null").addElement("IsLatest", true);
+        } else {
+            xml.openElement("Contents");
+        }
+        xml.addKey("Key", encodeKey(key))
                 .addTime("LastModified", file.modificationTimeMillis())
                 .addElement("ETag", formatEntityTag(file))
                 .addElement("Size", file.length())
-                .addElement("StorageClass", "STANDARD")
+                .addElement("StorageClass", file.isOpen() ? OPEN_STORAGE_CLASS : "STANDARD")
                 .closeElement();
     }
 
     static String formatEntityTag(FileStatus status) {
         return new FileVersion(status.inodeId(), status.writerEpoch(), status.length()).formatEntityTag("");
+    }
+
+    /** Some clients remove the quotes of a tag. */
+    static String quoteEntityTag(String text) {
+        return '"' + CharMatcher.anyOf("\" \t\r\n").trimFrom(text) + '"';
+    }
+
+    private boolean listsVersions() {
+        return parameters.containsKey("versions");
     }
 
     private boolean isVersion2() {
@@ -146,6 +169,9 @@ record ObjectListing(LeaseFsClient client, String bucket, Map<String, String> pa
     }
 
     private String parseStartAfterKey() throws S3Exception {
+        if (listsVersions()) {
+            return getParameter("key-marker");
+        }
         String token = getParameter("continuation-token");
         return token.isEmpty()
                 ? getParameter(isVersion2() ? "start-after" : "marker")
@@ -153,7 +179,10 @@ record ObjectListing(LeaseFsClient client, String bucket, Map<String, String> pa
     }
 
     private void addParameter(XmlDocument xml, String elementName, String parameterName) {
-        if (!getParameter(parameterName).isEmpty()) {
+        // S3 omits an empty delimiter, and always has the marker of ListObjects.
+        if (!getParameter(parameterName).isEmpty()
+                || (parameterName.equals("continuation-token") && parameters.containsKey(parameterName))
+                || (parameterName.equals("marker") && !isVersion2() && !listsVersions())) {
             xml.addKey(elementName, encodeKey(getParameter(parameterName)));
         }
     }

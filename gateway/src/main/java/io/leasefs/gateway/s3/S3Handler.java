@@ -10,35 +10,45 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
 import io.leasefs.client.FileStatus;
 import io.leasefs.client.InodeClient;
 import io.leasefs.client.LeaseFsClient;
+import io.leasefs.client.LeaseFsInputStream;
+import io.leasefs.client.ObjectClient;
 import io.leasefs.gateway.admission.RequestAdmission;
+import io.leasefs.gateway.download.ContentTypes;
 import io.leasefs.gateway.download.DownloadHandler;
 import io.leasefs.gateway.download.RangeSender;
 import io.leasefs.gateway.download.RequestedPath;
+import io.leasefs.http.FileVersion;
 import io.leasefs.http.HttpExchange;
 import io.leasefs.http.HttpStatusException;
 import io.leasefs.http.RequestConditions;
 import io.leasefs.http.Validators;
+import io.leasefs.protocol.ChunkVersion;
 import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.S3Names;
 import io.leasefs.protocol.Utf8Order;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.error.NotFoundException;
 import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.InodeStatus;
+import io.leasefs.protocol.wire.ObjectChecksum;
 import io.leasefs.protocol.wire.RedeemedAccess;
 import io.leasefs.protocol.wire.S3Signature;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.eclipse.jetty.http.DateGenerator;
 import org.eclipse.jetty.http.HttpStatus;
 
 /**
- * Serves the read operations of S3, with the bucket in the path. Each request uses the delegation that the leader
+ * Serves the read operations of S3, with the bucket in the path, and passes the others to {@link WriteHandler}. Each request uses the delegation that the leader
  * returns for its signature.
  */
 public final class S3Handler {
@@ -46,7 +56,8 @@ public final class S3Handler {
             "response-content-disposition", "Content-Disposition", "response-cache-control", "Cache-Control");
 
     private static final Set<String> OBJECT_PARAMETER_NAMES = Sets.union(
-            HEADERS_BY_PARAMETER.keySet(), Set.of(SignatureParser.VERSION_2_KEY_PARAMETER, "Expires", "Signature"));
+            HEADERS_BY_PARAMETER.keySet(),
+            Set.of(SignatureParser.VERSION_2_KEY_PARAMETER, "Expires", "Signature", "tagging", "attributes"));
 
     /** Every bucket is in every region. */
     private static final Set<String> BUCKET_LIST_PARAMETER_NAMES =
@@ -56,9 +67,15 @@ public final class S3Handler {
     private final RequestAdmission admission;
     private final DownloadHandler downloads;
     private final boolean servesPrefixes;
+    private final ByteString gatewaySecret;
 
     public S3Handler(
-            LeaseFsClient sharedClient, RequestAdmission admission, DownloadHandler downloads, boolean servesPrefixes) {
+            LeaseFsClient sharedClient,
+            RequestAdmission admission,
+            DownloadHandler downloads,
+            boolean servesPrefixes,
+            ByteString gatewaySecret) {
+        this.gatewaySecret = gatewaySecret;
         this.sharedClient = sharedClient;
         this.admission = admission;
         this.downloads = downloads;
@@ -75,7 +92,12 @@ public final class S3Handler {
 
     public void handleRequest(HttpExchange exchange) throws IOException {
         try {
-            admission.runDownload(exchange, this::routeRequest);
+            if (S3Names.isWrite(
+                    exchange.getMethod(), exchange.getAllParameters().keySet())) {
+                admission.runUpload(exchange, this::routeWrite);
+            } else {
+                admission.runDownload(exchange, this::routeRead);
+            }
         } catch (S3Exception error) {
             throw error.toResponse();
         } catch (HttpStatusException error) {
@@ -86,12 +108,19 @@ public final class S3Handler {
         }
     }
 
-    private void routeRequest(HttpExchange exchange) throws IOException {
+    private void routeWrite(HttpExchange exchange) throws IOException {
         Map<String, String> parameters = exchange.getAllParameters();
         S3Signature signature = SignatureParser.parseSignature(exchange, parameters);
-        if (!exchange.getMethod().equals("GET") && !exchange.isHeadRequest()) {
-            throw S3Exception.createNotImplemented("the method " + exchange.getMethod());
-        }
+        WriteHandler.Operation operation = WriteHandler.selectOperation(exchange, parameters);
+        RedeemedAccess access = redeemSignature(
+                signature.toBuilder().setGatewaySecret(gatewaySecret).build());
+        WriteHandler.runOperation(
+                operation, WriteRequest.create(exchange, parameters, signature, access, createClient(access)));
+    }
+
+    private void routeRead(HttpExchange exchange) throws IOException {
+        Map<String, String> parameters = exchange.getAllParameters();
+        S3Signature signature = SignatureParser.parseSignature(exchange, parameters);
         String path = exchange.getPath();
         List<String> parts = Splitter.on('/').limit(3).splitToList(path);
         String bucket = parts.size() > 1 ? parts.get(1) : "";
@@ -103,6 +132,10 @@ public final class S3Handler {
             openBucket(exchange, signature, bucket, true);
             // An empty constraint means us-east-1.
             new XmlDocument("LocationConstraint", true).sendDocument(exchange);
+        } else if ((parts.size() < 3 || parts.get(2).isEmpty()) && parameters.containsKey("versioning")) {
+            checkParameters(parameters, Set.of("versioning"));
+            openBucket(exchange, signature, bucket, true);
+            new XmlDocument("VersioningConfiguration", true).sendDocument(exchange);
         } else if (parts.size() < 3 || parts.get(2).isEmpty()) {
             checkParameters(parameters, exchange.isHeadRequest() ? Set.of() : ObjectListing.PARAMETER_NAMES);
             sendBucket(exchange, signature, bucket, parameters);
@@ -110,18 +143,19 @@ public final class S3Handler {
             checkParameters(parameters, OBJECT_PARAMETER_NAMES);
             RedeemedAccess access = redeemSignature(signature);
             if (access.getIsBucketMissing()) {
-                throw createNoSuchBucket(bucket);
+                throw S3Exception.createNoSuchBucket(bucket);
             }
             exchange.enableRangeOnHead();
             sendObject(exchange, createClient(access), path, parameters);
         }
     }
 
-    /** Any other parameter selects another operation, such as {@code ?acl}, or a feature such as a version. */
-    private static void checkParameters(Map<String, String> parameters, Set<String> knownNames) throws S3Exception {
+    /** Any other parameter selects another operation, such as {@code ?acl}, or a feature such as a version. An object without versions has the id "null". */
+    static void checkParameters(Map<String, String> parameters, Set<String> knownNames) throws S3Exception {
         for (String name : parameters.keySet()) {
             if (!knownNames.contains(name)
                     && !name.equals("x-id")
+                    && !(name.equals("versionId") && parameters.get(name).equals("null"))
                     && !Ascii.toLowerCase(name).startsWith("x-amz-")) {
                 throw S3Exception.createNotImplemented("the parameter " + name);
             }
@@ -190,7 +224,9 @@ public final class S3Handler {
             RedeemedAccess access = redeemSignature(signature);
             LeaseFsClient client = createClient(access);
             // A token whose prefix lies below the bucket is not permitted to list the bucket's directory.
-            boolean isKnownBucket = (exchange.isHeadRequest() || exchange.hasParameter("location"))
+            boolean isKnownBucket = (exchange.isHeadRequest()
+                            || exchange.hasParameter("location")
+                            || exchange.hasParameter("versioning"))
                     && access.getBucketNamesList().contains(bucket);
             if (bucket.isEmpty()
                     || access.getIsBucketMissing()
@@ -199,12 +235,12 @@ public final class S3Handler {
                             && !new InodeClient(client)
                                     .listLoggedPage("/" + bucket, "", 1)
                                     .isDirectory())) {
-                throw createNoSuchBucket(bucket);
+                throw S3Exception.createNoSuchBucket(bucket);
             }
             return client;
         } catch (NotFoundException _) {
             if (listsBucketDirectory) {
-                throw createNoSuchBucket(bucket);
+                throw S3Exception.createNoSuchBucket(bucket);
             }
             // The prefix is not a valid path, so the client refuses it before any request and the cursor finds no key.
             return sharedClient;
@@ -227,29 +263,67 @@ public final class S3Handler {
         }
         try {
             downloads.sendCurrentFile(exchange, client, path, servesPrefixes, input -> {
-                exchange.setHeader("Cache-Control", "private, no-cache");
-                var target =
-                        new RequestedPath(client, path, exchange.getClocks().wallClock());
-                // S3 clients require Last-Modified, also for a file that may still change within this second.
-                exchange.setHeader(
-                        "Last-Modified",
-                        DateGenerator.formatDate(
-                                target.getModificationDate(input).getRequiredDate()));
-                // rclone prefers this time, which equals that of a listing.
-                exchange.setHeader("x-amz-meta-mtime", Long.toString(input.getModificationTimeMillis() / 1000));
-                HEADERS_BY_PARAMETER.forEach((name, header) -> {
-                    if (parameters.containsKey(name)) {
-                        exchange.setHeader(header, encodeHeaderValue(parameters.get(name)));
-                    }
-                });
-                if (!RangeSender.trySendEarlierPrefix(exchange, target, input)) {
-                    RangeSender.sendFile(exchange, target, input);
+                if (parameters.containsKey("tagging")) {
+                    // aws-cli 2 reads the tags before it copies an object in parts.
+                    new XmlDocument("Tagging", true).openElement("TagSet").sendDocument(exchange);
+                } else if (parameters.containsKey("attributes")) {
+                    sendAttributes(exchange, input);
+                } else {
+                    sendContent(
+                            exchange,
+                            new RequestedPath(client, path, exchange.getClocks().wallClock()),
+                            input,
+                            parameters);
                 }
             });
         } catch (LeaseFsException error) {
             throw error.getCode() == ErrorCode.IS_DIRECTORY || error.getCode() == ErrorCode.NOT_DIRECTORY
                     ? noSuchKey
                     : error;
+        }
+    }
+
+    private static void sendAttributes(HttpExchange exchange, LeaseFsInputStream input) throws IOException {
+        long length = input.resolveLength();
+        InodeStatus status = ObjectClient.getStatusAtOpen(input);
+        var version = new FileVersion(
+                status.getInodeId(), ChunkVersion.getWriterEpoch(status).value(), length);
+        XmlDocument xml = new XmlDocument("GetObjectAttributesResponse", true)
+                .addElement("ETag", version.formatEntityTag("").replace("\"", ""))
+                .addElement("StorageClass", status.getIsOpen() ? ObjectListing.OPEN_STORAGE_CLASS : "STANDARD")
+                .addElement("ObjectSize", length);
+        ObjectChecksum checksum = status.getObjectAttributes().getChecksum();
+        if (!checksum.getValue().isEmpty()) {
+            ChecksumAlgorithm.addElement(xml.openElement("Checksum"), checksum)
+                    .addElement("ChecksumType", ChecksumAlgorithm.formatType(checksum));
+        }
+        xml.sendDocument(exchange);
+    }
+
+    private static void sendContent(
+            HttpExchange exchange, RequestedPath target, LeaseFsInputStream input, Map<String, String> parameters)
+            throws IOException {
+        Map<String, String> headers = ObjectHeaders.listResponseHeaders(exchange, input);
+        // S3 clients require Last-Modified, also for a file that may still change within this second.
+        headers.put(
+                "Last-Modified",
+                DateGenerator.formatDate(target.getModificationDate(input).getRequiredDate()));
+        HEADERS_BY_PARAMETER.forEach((name, header) -> {
+            if (parameters.containsKey(name)) {
+                headers.put(header, encodeHeaderValue(parameters.get(name)));
+            }
+        });
+        String contentType =
+                Objects.requireNonNullElse(headers.remove("Content-Type"), ContentTypes.getContentType(target.path()));
+        headers.forEach(exchange::setHeader);
+        try {
+            if (!RangeSender.trySendEarlierPrefix(exchange, target, input, contentType)) {
+                RangeSender.sendFile(exchange, target, input, contentType);
+            }
+        } catch (IOException error) {
+            // They describe neither an error's body nor the object that may have replaced this one.
+            headers.keySet().forEach(exchange::removeHeader);
+            throw error;
         }
     }
 
@@ -282,9 +356,5 @@ public final class S3Handler {
 
     private LeaseFsClient createClient(RedeemedAccess access) {
         return sharedClient.withToken(Token.fromRedeemedAccess(access));
-    }
-
-    private static S3Exception createNoSuchBucket(String bucket) {
-        return new S3Exception(HttpStatus.NOT_FOUND_404, "NoSuchBucket", "/" + bucket + " is not a directory");
     }
 }

@@ -1,10 +1,13 @@
 package io.leasefs.gateway.s3;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
-import com.google.common.collect.Maps;
+import com.google.common.base.Utf8;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import io.leasefs.http.HttpExchange;
@@ -18,16 +21,22 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.eclipse.jetty.http.HttpStatus;
 
 /** Rebuilds the canonical request of AWS Signature Version 4. The gateway has no key, so the leader verifies it. */
 final class SignatureParser {
     static final String ALGORITHM = "AWS4-HMAC-SHA256";
 
+    static final String UNSIGNED_PAYLOAD = "UNSIGNED-PAYLOAD";
     static final String VERSION_2_KEY_PARAMETER = "AWSAccessKeyId";
 
+    /** Version 2 signs only these parameters, and those that start with "response-". */
+    private static final Set<String> VERSION_2_SUBRESOURCES =
+            Set.of("delete", "partNumber", "tagging", "uploadId", "uploads", "versionId");
+
     private static final String SIGNATURE_PARAMETER = "X-Amz-Signature";
-    private static final String EMPTY_BODY_HASH =
+    static final String EMPTY_BODY_HASH =
             Hashing.sha256().hashBytes(new byte[0]).toString();
     private static final Pattern AUTHORIZATION =
             Pattern.compile(ALGORITHM + " +Credential=([^, ]+), *SignedHeaders=([^, ]+), *Signature=([^, ]+)");
@@ -68,12 +77,13 @@ final class SignatureParser {
             canonicalHeaders
                     .append(name)
                     .append(':')
-                    .append(CharMatcher.anyOf(" \t").trimAndCollapseFrom(exchange.getHeaderList(name), ' '))
+                    .append(CharMatcher.anyOf(" \t")
+                            .trimAndCollapseFrom(decodeHeaderValue(exchange.getHeaderList(name)), ' '))
                     .append('\n');
         }
         String bodyHash = exchange.getHeader("X-Amz-Content-Sha256");
         if (isPresigned || bodyHash.isEmpty()) {
-            bodyHash = isPresigned ? "UNSIGNED-PAYLOAD" : EMPTY_BODY_HASH;
+            bodyHash = isPresigned ? UNSIGNED_PAYLOAD : EMPTY_BODY_HASH;
         }
         return S3Signature.newBuilder()
                 .setAccessKeyId(credential.get(0))
@@ -94,18 +104,48 @@ final class SignatureParser {
 
     /** aws-cli 1 and boto3 presign a URL with Signature Version 2 by default. */
     private static S3Signature parseVersion2(HttpExchange exchange, Map<String, String> parameters) throws IOException {
-        String query = Joiner.on('&')
-                .withKeyValueSeparator('=')
-                .join(Maps.filterKeys(new TreeMap<>(parameters), name -> name.startsWith("response-")));
+        String query = new TreeMap<>(parameters)
+                .entrySet().stream()
+                        .filter(entry -> entry.getKey().startsWith("response-")
+                                || VERSION_2_SUBRESOURCES.contains(entry.getKey()))
+                        .map(entry -> entry.getValue().isEmpty() && VERSION_2_SUBRESOURCES.contains(entry.getKey())
+                                ? entry.getKey()
+                                : entry.getKey() + "=" + entry.getValue())
+                        .collect(Collectors.joining("&"));
+        boolean isWrite = S3Names.isWrite(exchange.getMethod(), parameters.keySet());
         String resource = S3Names.encodePath(exchange.getPath()) + (query.isEmpty() ? "" : "?" + query);
         // The signed text has one field per line, so a value with a line break could be taken for several fields.
         long expirySeconds = Objects.requireNonNullElse(Longs.tryParse(parameters.getOrDefault("Expires", "")), 0L);
         return S3Signature.newBuilder()
                 .setIsVersion2(true)
                 .setAccessKeyId(parameters.getOrDefault(VERSION_2_KEY_PARAMETER, ""))
-                .setCanonicalRequest(exchange.getMethod() + "\n\n\n" + expirySeconds + "\n" + resource)
+                .setCanonicalRequest(String.join(
+                        "\n",
+                        exchange.getMethod(),
+                        isWrite ? exchange.getHeader("Content-MD5") : "",
+                        isWrite ? exchange.getHeader("Content-Type") : "",
+                        Long.toString(expirySeconds),
+                        resource))
                 .setSignature(parameters.getOrDefault("Signature", ""))
                 .build();
+    }
+
+    /** Returns the lowercase names of the headers that {@code signature} covers, apart from the fixed ones of version 2. */
+    static List<String> listSignedHeaders(S3Signature signature) {
+        List<String> lines = Splitter.on('\n').splitToList(signature.getCanonicalRequest());
+        return signature.getIsVersion2() ? List.of() : Splitter.on(';').splitToList(lines.get(lines.size() - 2));
+    }
+
+    /** Returns the payload hash that {@code signature} covers, which may also name a kind of unsigned or chunked body. */
+    static String getPayloadHash(S3Signature signature) {
+        String request = signature.getCanonicalRequest();
+        return signature.getIsVersion2() ? UNSIGNED_PAYLOAD : request.substring(request.lastIndexOf('\n') + 1);
+    }
+
+    /** Jetty reads a header as Latin-1. Clients sign UTF-8, and send either. */
+    private static String decodeHeaderValue(String value) {
+        byte[] bytes = value.getBytes(ISO_8859_1);
+        return Utf8.isWellFormed(bytes) ? new String(bytes, UTF_8) : value;
     }
 
     private static String formatCanonicalQuery(Map<String, String> parameters) {

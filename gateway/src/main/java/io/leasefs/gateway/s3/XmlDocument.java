@@ -18,6 +18,7 @@ import org.eclipse.jetty.http.HttpStatus;
 /** Builds the XML of one response. */
 final class XmlDocument {
     static final String CONTENT_TYPE = "application/xml";
+    static final String DECLARATION = "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n";
 
     /** The characters that a path may have, but XML 1.0 may not. */
     static final CharMatcher NONCHARACTERS = CharMatcher.anyOf("\ufffe\uffff");
@@ -27,7 +28,7 @@ final class XmlDocument {
                     "uuuu-MM-dd'T'HH:mm:ss'.000Z'", Locale.ROOT)
             .withZone(ZoneOffset.UTC);
 
-    private final StringBuilder text = new StringBuilder("<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n");
+    private final StringBuilder text = new StringBuilder(DECLARATION);
     private final ArrayDeque<String> openElementNames = new ArrayDeque<>();
 
     XmlDocument(String rootName, boolean hasNamespace) {

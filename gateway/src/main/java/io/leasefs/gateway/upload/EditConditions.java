@@ -48,7 +48,7 @@ public final class EditConditions {
     }
 
     /** Evaluates the conditions of an upload, and returns null if they hold for a path that does not exist. */
-    static @Nullable Precondition evaluateUpload(HttpExchange exchange, LeaseFsClient client, String path)
+    public static @Nullable Precondition evaluateUpload(HttpExchange exchange, LeaseFsClient client, String path)
             throws IOException {
         var conditions = new RequestConditions(exchange);
         try {

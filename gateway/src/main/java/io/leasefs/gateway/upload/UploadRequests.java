@@ -5,8 +5,8 @@ import io.leasefs.http.HttpExchange;
 import io.leasefs.http.HttpStatusException;
 import org.eclipse.jetty.http.HttpStatus;
 
-/** The request validation that plain and resumable uploads have in common. */
-final class UploadRequests {
+/** The request validation that plain, resumable and S3 uploads have in common. */
+public final class UploadRequests {
     private UploadRequests() {}
 
     static void checkNamesFile(HttpExchange exchange) throws HttpStatusException {
@@ -16,7 +16,7 @@ final class UploadRequests {
     }
 
     /** Jetty takes a body without framing as empty, and leaves other transfer codings undecoded. */
-    static void checkFraming(HttpExchange exchange) throws HttpStatusException {
+    public static void checkFraming(HttpExchange exchange) throws HttpStatusException {
         String coding = exchange.getHeader("Transfer-Encoding");
         if (coding.isEmpty() && exchange.getHeader("Content-Length").isEmpty()) {
             throw new HttpStatusException(

@@ -159,7 +159,7 @@ public final class AccessFilter {
             LogPosition position = stateSupplier.get().getAppliedPosition();
             requestHandler.handleRequest(
                     connection, request, response -> callback.accept(addGrant(request, response, position)));
-        } else if (request.hasCreateReadLink() || request.hasGetS3Credentials()) {
+        } else if (request.hasCreateReadLink() || request.hasGetS3Credentials() || request.hasGetS3WriteCredentials()) {
             requestHandler.handleRequest(
                     connection,
                     request,
@@ -196,12 +196,13 @@ public final class AccessFilter {
     private MetadataResponse createCredentials(TokenEntry token, MetadataRequest request) {
         MetadataState state = stateSupplier.get();
         return Responses.computeResponse(() -> {
-            Authorizer.checkPermission(token, Permission.READ);
+            boolean canWrite = request.hasGetS3WriteCredentials();
+            Authorizer.checkPermission(token, canWrite ? Permission.RECORD : Permission.READ);
             MetadataResponse.Builder response = MetadataResponse.newBuilder();
             return request.hasCreateReadLink()
                     ? response.setReadLink(delegations.createLink(state, token, request.getCreateReadLink()))
                             .build()
-                    : response.setS3Credentials(delegations.createS3Credentials(state, token))
+                    : response.setS3Credentials(delegations.createS3Credentials(state, token, canWrite))
                             .build();
         });
     }

@@ -6,6 +6,7 @@ import static io.leasefs.protocol.security.Permission.READ;
 import static io.leasefs.protocol.security.Permission.RECORD;
 import static io.leasefs.protocol.security.Permission.WRITE;
 
+import com.google.protobuf.ByteString;
 import io.leasefs.metadata.access.Access.ToDirectory;
 import io.leasefs.metadata.access.Access.ToDirectoryStatus;
 import io.leasefs.metadata.access.Access.ToFile;
@@ -15,12 +16,14 @@ import io.leasefs.metadata.access.Access.ToPath;
 import io.leasefs.metadata.access.Access.ToPathStatus;
 import io.leasefs.metadata.access.Access.ToReplaceableFile;
 import io.leasefs.metadata.access.Access.ToSession;
+import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.ListChunks;
 import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.protocol.wire.ObjectEdit;
 import java.util.List;
 
 /**
@@ -68,11 +71,23 @@ public final class AccessPolicy {
             case CREATE_READ_LINK ->
                 List.of(new ToPath(READ, request.getCreateReadLink().getPath()));
             // A signature is checked against the token's permissions when it is redeemed.
-            case GET_S3_CREDENTIALS, REDEEM_READ_LINK, REDEEM_S3_SIGNATURE -> ANY_TOKEN;
+            case GET_S3_CREDENTIALS, GET_S3_WRITE_CREDENTIALS, REDEEM_READ_LINK, REDEEM_S3_SIGNATURE -> ANY_TOKEN;
+            case LIST_MULTIPART_UPLOADS -> {
+                String prefix = request.getListMultipartUploads().getPathPrefix();
+                yield List.of(new ToPath(RECORD, prefix.substring(0, prefix.lastIndexOf('/') + 1)));
+            }
+            case LIST_PARTS -> List.of(new ToPath(RECORD, request.getListParts().getPath()));
             case ADMIN, LIST_TOKENS_AFTER_NAME, LIST_HOLDS_AFTER_INODE_ID -> ADMINISTRATOR;
             case BODY_NOT_SET ->
                 throw LeaseFsException.create(ErrorCode.INVALID_ARGUMENT, "the request has no known type");
         };
+    }
+
+    /** Returns the owner of a session that {@code token} opens, which may be a delegation. It was authenticated in {@code state}. */
+    public static ByteString getSessionOwnerHash(MetadataState state, ByteString token) {
+        return Delegations.isDelegation(token)
+                ? Delegations.getSignerHash(state, token)
+                : state.getTokens().getSessionOwnerHash(token);
     }
 
     /** A prefix covers a whole subtree, so a rename or a recursive delete needs no check below its paths. */
@@ -119,6 +134,14 @@ public final class AccessPolicy {
                 List.of(session, new ToPath(WRITE, edit.getEmptyTrash().getPath()));
             case SET_RETENTION ->
                 List.of(session, new ToPath(ADMIN, edit.getSetRetention().getPath()));
+            case OBJECT -> {
+                ObjectEdit object = edit.getObject();
+                yield List.of(
+                        session,
+                        new ToPath(
+                                object.hasDeleteObject() || object.hasDeleteDirectory() ? WRITE : RECORD,
+                                object.getPath()));
+            }
             case CHANGE_FEEDS -> List.of(session, new ToPath(ADMIN, "/"));
             case SET_HOLD ->
                 List.of(session, new ToPath(ADMIN, edit.getSetHold().getPath()));

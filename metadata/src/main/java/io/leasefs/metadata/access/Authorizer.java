@@ -2,6 +2,7 @@ package io.leasefs.metadata.access;
 
 import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
+import io.leasefs.metadata.namespace.DirectoryInode;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.Inode;
 import io.leasefs.metadata.namespace.MetadataState;
@@ -84,8 +85,13 @@ final class Authorizer {
                 checkPath(token, path);
             }
             case Access.ToFile(Permission permission, long fileId) -> {
-                checkPermission(token, permission);
-                checkFile(state, token, fileId);
+                DirectoryInode upload = findOwnUpload(state.getNamespace(), token, fileId);
+                if (upload != null) {
+                    checkPath(token, upload.name());
+                } else {
+                    checkPermission(token, permission);
+                    checkFile(state, token, fileId);
+                }
             }
             case Access.ToPathStatus(String path) -> checkPath(token, path);
             case Access.ToFileStatus(long fileId) -> checkFile(state, token, fileId);
@@ -113,6 +119,20 @@ final class Authorizer {
                                         .lease())
                                 .sessionId());
         }
+    }
+
+    /** Returns the multipart upload of which {@code fileId} is a part, if {@code token} has started it. Its completion reads the parts. */
+    private static @Nullable DirectoryInode findOwnUpload(Namespace namespace, TokenEntry token, long fileId) {
+        FileInode file = namespace.findFile(fileId);
+        DirectoryInode upload =
+                file == null ? null : namespace.getMultipartUploads().findUpload(file.parentId());
+        return upload != null
+                        && upload.attributes()
+                                .getMultipartUpload()
+                                .getOwnerTokenHash()
+                                .equals(token.record().getSecretHash())
+                ? upload
+                : null;
     }
 
     static void checkPermission(TokenEntry token, Permission permission) throws LeaseFsException {

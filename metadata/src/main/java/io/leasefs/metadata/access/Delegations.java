@@ -27,6 +27,7 @@ import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,10 +42,19 @@ final class Delegations {
     /** How long a redeemed delegation may start reads and fetch the pages of a listing. */
     private static final Duration REDEEMED_VALIDITY = Duration.ofMinutes(5);
 
-    /** How long the download of a redeemed delegation's file may continue after that. */
-    private static final Duration MAX_DOWNLOAD_DURATION = Duration.ofDays(1);
+    /** How long the download of a redeemed delegation's file may continue after that, and how long an S3 write may last. */
+    private static final Duration MAX_TRANSFER_DURATION = Duration.ofDays(1);
 
     private static final Duration MAX_LINK_VALIDITY = Duration.ofDays(365);
+    /**
+     * The expiry of a write delegation is a multiple of this. All writes of a key within that time therefore get the same
+     * bytes, and share one session.
+     */
+    private static final Duration WRITE_EXPIRY_STEP = Duration.ofHours(1);
+
+    /** No token's name has a tilde. */
+    private static final String WRITE_KEY_SUFFIX = "~write";
+
     private static final int SIGNATURE_BYTES = 16;
     private static final ByteString TOKEN_PREFIX = ByteString.copyFromUtf8("delegation:");
     private static final BaseEncoding LINK_ENCODING = BaseEncoding.base64Url().omitPadding();
@@ -106,82 +116,179 @@ final class Delegations {
         checkExpiry(link.getExpiryMillis());
         RedeemedAccess.Builder access = createAccess(state, token, path, ReadDelegation.Scope.TREE);
         if (link.hasFootageLimit()) {
-            if (!MessageDigest.isEqual(
-                    ClusterSecrets.deriveGatewaySecret(secrets.rootTokenHash()).toByteArray(),
-                    request.getGatewaySecret().toByteArray())) {
-                throw LeaseFsException.create(
-                        ErrorCode.PERMISSION_DENIED,
-                        "permission denied: a link with a time range works only at a gateway");
-            }
+            checkGateway(request.getGatewaySecret(), "a link with a time range");
             access.setFootageLimit(link.getFootageLimit());
         }
         return access.build();
     }
 
-    S3Credentials createS3Credentials(MetadataState state, TokenEntry token) {
+    S3Credentials createS3Credentials(MetadataState state, TokenEntry token, boolean canWrite) throws LeaseFsException {
+        // A gateway of an earlier release cannot write, and a metadata server of one cannot log an object.
+        if (canWrite && state.getClusterVersion() < ClusterVersions.VERSION_1) {
+            throw LeaseFsException.create(
+                    ErrorCode.INVALID_ARGUMENT, "S3 keys that can write need 'admin finalize-upgrade'");
+        }
         return S3Credentials.newBuilder()
-                .setAccessKeyId(token.record().getName())
-                .setSecretAccessKey(HexFormat.of().formatHex(deriveKey(state, token, "s3")))
+                .setAccessKeyId(token.record().getName() + (canWrite ? WRITE_KEY_SUFFIX : ""))
+                .setSecretAccessKey(HexFormat.of().formatHex(deriveKey(state, token, canWrite ? "s3-write" : "s3")))
                 .build();
     }
 
     RedeemedAccess redeemS3Signature(MetadataState state, S3Signature signature) throws LeaseFsException {
-        if (findToken(state, signature.getAccessKeyId()) == null) {
+        String keyId = signature.getAccessKeyId();
+        boolean canWrite = keyId.endsWith(WRITE_KEY_SUFFIX);
+        String tokenName = canWrite ? keyId.substring(0, keyId.length() - WRITE_KEY_SUFFIX.length()) : keyId;
+        if (findToken(state, tokenName) == null) {
             throw LeaseFsException.fromFailure(Failure.newBuilder()
                     .setCode(ErrorCode.UNAUTHENTICATED)
                     .setMessage("the access key id names an unknown or revoked token")
                     .setIsAccessKeyUnknown(true)
                     .build());
         }
-        TokenEntry token = findSigner(state, signature.getAccessKeyId());
-        if (!SignedS3Request.isAuthentic(
-                signature, createS3Credentials(state, token).getSecretAccessKey())) {
+        TokenEntry token = findSigner(state, tokenName);
+        String secretKey = createS3Credentials(state, token, canWrite).getSecretAccessKey();
+        if (!SignedS3Request.isAuthentic(signature, secretKey)) {
             throw createInvalidSignature();
         }
         Authorizer.checkNotSuspended(state, token);
-        Authorizer.checkPermission(token, Permission.READ);
         SignedS3Request request = SignedS3Request.parseSignature(signature, wallClock.getAsLong());
         checkExpiry(request.expiryMillis());
         FilePath path = request.path();
-        RedeemedAccess.Builder access = createAccess(
+        List<String> bucketNames = token.prefixes().stream()
+                .map(prefix -> prefix.isRoot() ? "" : prefix.names().getFirst())
+                .distinct()
+                .sorted()
+                .toList();
+        boolean isBucketMissing =
+                !path.isRoot() && !(state.getNamespace().findPath(path.getPrefix(1)) instanceof DirectoryInode);
+        if (request.kind() != SignedS3Request.Kind.READ) {
+            if (!canWrite) {
+                throw LeaseFsException.create(
+                        ErrorCode.PERMISSION_DENIED,
+                        "permission denied: these keys only read; `leasefs s3-credentials --write` prints keys that can write");
+            }
+            boolean isOwnBucket = !path.isRoot()
+                    && (token.coversAllPaths()
+                            || bucketNames.contains(path.names().getFirst()));
+            return createWriteAccess(state, token, signature, request, secretKey)
+                    .setIsBucketMissing(isOwnBucket && isBucketMissing)
+                    .addAllBucketNames(bucketNames)
+                    .build();
+        }
+        // The tools that write ask for their bucket first, which any permission allows.
+        if (!canWrite) {
+            Authorizer.checkPermission(token, Permission.READ);
+        }
+        return createAccess(
                         state,
                         token,
                         path,
                         request.isObject() ? ReadDelegation.Scope.FILE : ReadDelegation.Scope.LISTING)
-                .setIsBucketMissing(!path.isRoot()
-                        && token.coversPath(path)
-                        && !(state.getNamespace().findPath(path.getPrefix(1)) instanceof DirectoryInode));
-        if (request.isObject()) {
-            return access.build();
-        }
-        return access.addAllBucketNames(token.prefixes().stream()
-                        .map(prefix -> prefix.isRoot() ? "" : prefix.names().getFirst())
-                        .distinct()
-                        .sorted()
-                        .toList())
+                .setIsBucketMissing(token.coversPath(path) && isBucketMissing)
+                .addAllBucketNames(request.isObject() ? List.of() : bucketNames)
                 .build();
+    }
+
+    /**
+     * Only a gateway gets this access, and performs the one signed operation with it. It sees the signed header of a key's
+     * holder as it would see a token. A presigned URL is meant for others, so its access is confined to its path.
+     */
+    private RedeemedAccess.Builder createWriteAccess(
+            MetadataState state, TokenEntry token, S3Signature signature, SignedS3Request request, String secretKey)
+            throws LeaseFsException {
+        checkGateway(signature.getGatewaySecret(), "an S3 write");
+        boolean isPresigned = request.kind() == SignedS3Request.Kind.PRESIGNED_WRITE;
+        long stepMillis = WRITE_EXPIRY_STEP.toMillis();
+        RedeemedAccess.Builder access = signAccess(
+                        state,
+                        token,
+                        ReadDelegation.newBuilder()
+                                .setPath(isPresigned ? request.path().toString() : "/")
+                                .setScope(ReadDelegation.Scope.S3_WRITE)
+                                .setExpiryMillis((wallClock.getAsLong() / stepMillis + 1) * stepMillis
+                                        + MAX_TRANSFER_DURATION.toMillis()))
+                .setCanOverwrite(Permission.WRITE.isHeldBy(token.record()));
+        if (!isPresigned && SignedS3Request.hasSignedChunks(signature)) {
+            access.setChunkSigningKey(ByteString.copyFrom(SignedS3Request.deriveSigningKey(signature, secretKey)));
+        }
+        return access;
+    }
+
+    /** Returns the hash of the token that has signed an authenticated delegation, which is empty for the root token. */
+    static ByteString getSignerHash(MetadataState state, ByteString delegationBytes) {
+        try {
+            return findSigner(state, parseDelegation(delegationBytes).getTokenName())
+                    .record()
+                    .getSecretHash();
+        } catch (LeaseFsException error) {
+            throw new IllegalArgumentException("the delegation was not authenticated", error);
+        }
     }
 
     /** Returns the token of the delegation in {@code request}, if the delegation covers it. The token must too. */
     TokenEntry authenticateRequest(MetadataState state, MetadataRequest request) throws LeaseFsException {
-        ReadDelegation delegation;
-        try {
-            delegation = ReadDelegation.parseFrom(request.getToken().substring(TOKEN_PREFIX.size()));
-        } catch (InvalidProtocolBufferException _) {
-            throw createInvalidSignature();
-        }
+        ReadDelegation delegation = parseDelegation(request.getToken());
         TokenEntry token = verifySignature(state, delegation, true);
+        if (delegation.getScope() == ReadDelegation.Scope.S3_WRITE) {
+            checkExpiry(delegation.getExpiryMillis());
+            if (!isS3WriteRequest(request)) {
+                throw createUncoveredRequest();
+            }
+            FilePath path = FilePath.parse(delegation.getPath());
+            return path.isRoot()
+                    ? token
+                    : new TokenEntry(token.record(), token.coversPath(path) ? List.of(path) : List.of());
+        }
         long fileId = request.hasReportBadReplica()
                 ? request.getReportBadReplica().getFileId()
                 : request.getListChunks().getFileId();
         boolean isOwnFile = fileId != 0 && fileId == delegation.getFileId();
-        checkExpiry(delegation.getExpiryMillis() + (isOwnFile ? MAX_DOWNLOAD_DURATION.toMillis() : 0));
+        checkExpiry(delegation.getExpiryMillis() + (isOwnFile ? MAX_TRANSFER_DURATION.toMillis() : 0));
         if (request.getListChunks().getAcceptsReplaced()
                 || (!isOwnFile && !coversRequest(state, delegation, request, fileId))) {
-            throw LeaseFsException.create(
-                    ErrorCode.PERMISSION_DENIED, "permission denied: the signature does not cover this request");
+            throw createUncoveredRequest();
         }
         return token;
+    }
+
+    /** The steps of S3's operations, and the upkeep of a session and its leases. They include no rename and no permanent deletion. */
+    private static boolean isS3WriteRequest(MetadataRequest request) throws LeaseFsException {
+        if (request.hasOpenSession()
+                || request.hasStatPath()
+                || request.hasListParts()
+                || request.hasListMultipartUploads()
+                || request.hasReportBadReplica()
+                || (request.hasListChunks() && !request.getListChunks().getAcceptsReplaced())
+                || request.getEdit().hasObject()
+                || request.getEdit().getCreate().hasObject()) {
+            return true;
+        }
+        List<Access> requirements = AccessPolicy.listRequiredAccess(request);
+        return !requirements.isEmpty()
+                && requirements.stream()
+                        .allMatch(access -> access instanceof Access.ToSession || access instanceof Access.ToLease);
+    }
+
+    private static ReadDelegation parseDelegation(ByteString token) throws LeaseFsException {
+        try {
+            return ReadDelegation.parseFrom(token.substring(TOKEN_PREFIX.size()));
+        } catch (InvalidProtocolBufferException _) {
+            throw createInvalidSignature();
+        }
+    }
+
+    private void checkGateway(ByteString gatewaySecret, String subject) throws LeaseFsException {
+        if (!MessageDigest.isEqual(
+                ClusterSecrets.deriveGatewaySecret(secrets.rootTokenHash()).toByteArray(),
+                gatewaySecret.toByteArray())) {
+            throw LeaseFsException.create(
+                    ErrorCode.PERMISSION_DENIED, "permission denied: %s works only at a gateway", subject);
+        }
+    }
+
+    private static LeaseFsException createUncoveredRequest() {
+        return LeaseFsException.create(
+                ErrorCode.PERMISSION_DENIED, "permission denied: the signature does not cover this request");
     }
 
     private static boolean coversRequest(
@@ -212,16 +319,20 @@ final class Delegations {
     private RedeemedAccess.Builder createAccess(
             MetadataState state, TokenEntry token, FilePath path, ReadDelegation.Scope scope) {
         ReadDelegation.Builder delegation = ReadDelegation.newBuilder()
-                .setTokenName(token.record().getName())
                 .setPath(path.toString())
                 .setScope(scope)
-                .setIsRedeemed(true)
                 .setExpiryMillis(wallClock.getAsLong() + REDEEMED_VALIDITY.toMillis());
         if (scope != ReadDelegation.Scope.LISTING
                 && token.coversPath(path)
                 && state.getNamespace().findPath(path) instanceof FileInode file) {
             delegation.setFileId(file.id());
         }
+        return signAccess(state, token, delegation);
+    }
+
+    private RedeemedAccess.Builder signAccess(
+            MetadataState state, TokenEntry token, ReadDelegation.Builder delegation) {
+        delegation.setTokenName(token.record().getName()).setIsRedeemed(true);
         delegation.setSignature(computeSignature(state, token, delegation.build()));
         return RedeemedAccess.newBuilder()
                 .setToken(TOKEN_PREFIX.concat(delegation.build().toByteString()));

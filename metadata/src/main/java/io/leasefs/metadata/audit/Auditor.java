@@ -166,6 +166,8 @@ public final class Auditor {
                     SET_HOLD,
                     SET_MODIFICATION_TIME,
                     CHANGE_FEEDS -> true;
+            case OBJECT ->
+                request.getObject().hasDeleteObject() || request.getObject().hasDeleteDirectory();
             case FEED ->
                 request.getFeed().getDismiss() || request.getFeed().getClaim().getMode() == ClaimFeed.Mode.TAKE_OVER;
             case MAKE_DIRECTORY,

@@ -72,6 +72,7 @@ public final class LifecycleManager {
         if (!state.getMaintenance().getIsExpirySuspended()) {
             purgeEntries();
             expireFiles();
+            expireUploads();
         }
         measureEntry();
         logClock();
@@ -140,6 +141,14 @@ public final class LifecycleManager {
         }
         if (!fileIds.isEmpty()) {
             proposeEdit(Edit.newBuilder().setExpireFiles(InodeIds.newBuilder().addAllIds(fileIds)), () -> {});
+        }
+    }
+
+    private void expireUploads() {
+        long clockMillis = clock.getMillis() - settings.multipartTimeout().toMillis();
+        if (namespace.getMultipartUploads().hasUploadIdleSince(clockMillis)
+                && !editsInFlight.contains(Edit.OperationCase.EXPIRE_UPLOADS_BEFORE_CLOCK_MILLIS)) {
+            proposeEdit(Edit.newBuilder().setExpireUploadsBeforeClockMillis(clockMillis), () -> {});
         }
     }
 

@@ -1,5 +1,6 @@
 package io.leasefs.metadata.namespace;
 
+import io.leasefs.metadata.wire.DirectoryAttributes;
 import it.unimi.dsi.fastutil.longs.LongIterator;
 
 /**
@@ -17,31 +18,51 @@ public record DirectoryInode(
         long modificationTimeMillis,
         long changeTimeMillis,
         long retentionMillis,
+        DirectoryAttributes attributes,
         DirectoryIndex childIds)
         implements Inode {
 
     /** Creates an empty directory. */
     DirectoryInode(long id, long parentId, String name, long modificationTimeMillis) {
-        this(id, parentId, name, modificationTimeMillis, 0, Retention.INHERITED, new DirectoryIndex());
+        this(
+                id,
+                parentId,
+                name,
+                modificationTimeMillis,
+                0,
+                Retention.INHERITED,
+                DirectoryAttributes.getDefaultInstance(),
+                new DirectoryIndex());
     }
 
     @Override
     public DirectoryInode withLink(long parentId, String name) {
         return new DirectoryInode(
-                id, parentId, name, modificationTimeMillis, changeTimeMillis, retentionMillis, childIds);
+                id, parentId, name, modificationTimeMillis, changeTimeMillis, retentionMillis, attributes, childIds);
     }
 
     DirectoryInode withModificationTime(long timeMillis) {
-        return new DirectoryInode(id, parentId, name, timeMillis, changeTimeMillis, retentionMillis, childIds);
+        return new DirectoryInode(
+                id, parentId, name, timeMillis, changeTimeMillis, retentionMillis, attributes, childIds);
     }
 
     DirectoryInode withChangeTime(long timeMillis) {
-        return new DirectoryInode(id, parentId, name, modificationTimeMillis, timeMillis, retentionMillis, childIds);
+        return new DirectoryInode(
+                id, parentId, name, modificationTimeMillis, timeMillis, retentionMillis, attributes, childIds);
     }
 
     DirectoryInode withRetention(long retentionMillis) {
         return new DirectoryInode(
-                id, parentId, name, modificationTimeMillis, changeTimeMillis, retentionMillis, childIds);
+                id, parentId, name, modificationTimeMillis, changeTimeMillis, retentionMillis, attributes, childIds);
+    }
+
+    DirectoryInode withAttributes(DirectoryAttributes attributes) {
+        return new DirectoryInode(
+                id, parentId, name, modificationTimeMillis, changeTimeMillis, retentionMillis, attributes, childIds);
+    }
+
+    DirectoryInode withImplicit(boolean isImplicit) {
+        return withAttributes(attributes.toBuilder().setIsImplicit(isImplicit).build());
     }
 
     /** Iterates in name order over the children that follow {@code childName}. No edit may be applied meanwhile. */

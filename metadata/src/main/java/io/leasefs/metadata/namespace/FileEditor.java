@@ -42,8 +42,15 @@ public final class FileEditor {
     private final IdAllocator idAllocator;
     private final SessionTable sessions;
     private final GrowingFiles growingFiles;
+    private final ObjectEditor objectEditor;
 
-    FileEditor(Namespace namespace, IdAllocator idAllocator, SessionTable sessions, GrowingFiles growingFiles) {
+    FileEditor(
+            Namespace namespace,
+            IdAllocator idAllocator,
+            SessionTable sessions,
+            GrowingFiles growingFiles,
+            ObjectEditor objectEditor) {
+        this.objectEditor = objectEditor;
         this.growingFiles = growingFiles;
         this.sessions = sessions;
         this.namespace = namespace;
@@ -65,6 +72,9 @@ public final class FileEditor {
     }
 
     LeaseGrant createFile(long sessionId, CreateFile request, long timeMillis, Edit edit) throws LeaseFsException {
+        if (request.hasObject()) {
+            ObjectEditor.validateCreation(request);
+        }
         if (namespace.getLogFormatVersion() >= LogFormat.VERSION_7
                 && request.getResumable()
                 && !request.getPublishOnClose()
@@ -72,7 +82,8 @@ public final class FileEditor {
             pathEditor.removeEmptyUpload(
                     FilePath.parse(request.getPath()), sessions.getOwnerTokenHash(sessionId), timeMillis);
         }
-        Namespace.Target target = namespace.findFileTarget(request);
+        Namespace.Target target =
+                request.hasObject() ? objectEditor.startWrite(sessionId, request) : namespace.findFileTarget(request);
         // A trash entry needs the normalized path.
         CreateFile publication = request.getKeepIncomplete() || request.getResumable()
                 ? request.toBuilder().setPath(target.path().toString()).build()
@@ -187,6 +198,7 @@ public final class FileEditor {
                 extents,
                 getLease(file).withOpenChunks(ImmutableList.copyOf(openChunks)),
                 getCaptureRuns(request)));
+        objectEditor.recordActivity(getLease(file).publication());
     }
 
     void closeFile(long sessionId, SealChunks request, long timeMillis) throws LeaseFsException {
@@ -208,11 +220,10 @@ public final class FileEditor {
             return;
         }
         try {
-            Namespace.Target target = namespace.findFileTarget(publication);
-            if (publication.getReplaceManifest()) {
-                namespace.linkManifest(closedFile, target, timeMillis);
+            if (publication.hasObject()) {
+                objectEditor.publishFile(sessionId, closedFile, publication, timeMillis);
             } else {
-                namespace.linkFile(closedFile, target, timeMillis);
+                namespace.publishFile(closedFile, publication, timeMillis);
             }
         } catch (LeaseFsException error) {
             if (publication.getKeepIncomplete()) {

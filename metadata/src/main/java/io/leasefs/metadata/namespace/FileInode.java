@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param flushPoint the logged flush point, which is the length of a closed file
  * @param chunkCount the next chunk index
  * @param lease null if the file is closed
- * @param upload null unless the file was created as resumable and has not been taken over
+ * @param upload null unless the file was created as resumable or written through S3, and has not been taken over
  * @param isEndUnproven a recovery has closed the file without a proof of its length. An append keeps the mark.
  * @param packedCaptureRun with {@code encodedCaptureRuns}, the fields of a {@link CaptureSummary}
  */

@@ -4,7 +4,7 @@ package io.leasefs.metadata.namespace;
 public sealed interface Inode permits DirectoryInode, FileInode, TrashEntry {
     long ROOT_ID = 1;
 
-    /** The parent id of the root, and of a file that is published on close. */
+    /** The parent id of the root, of a multipart upload, and of a file that is published on close. */
     long NO_PARENT_ID = 0;
 
     /** The parent id of a deleted directory whose descendants are not yet reclaimed. */

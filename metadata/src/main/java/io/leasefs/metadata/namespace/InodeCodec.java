@@ -3,6 +3,7 @@ package io.leasefs.metadata.namespace;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableList;
+import io.leasefs.metadata.wire.DirectoryAttributes;
 import io.leasefs.metadata.wire.FileRecord;
 import io.leasefs.metadata.wire.InodeRecord;
 import io.leasefs.metadata.wire.LeaseRecord;
@@ -38,6 +39,9 @@ final class InodeCodec {
             record.setFile(fileRecord).setChangeTimeMillis(file.changeTimeMillis());
         } else if (inode instanceof DirectoryInode directory) {
             record.setRetentionMillis(directory.retentionMillis()).setChangeTimeMillis(directory.changeTimeMillis());
+            if (!directory.attributes().equals(DirectoryAttributes.getDefaultInstance())) {
+                record.setDirectoryAttributes(directory.attributes());
+            }
         } else if (inode instanceof TrashEntry entry) {
             record.setTrashEntry(TrashEntryRecord.newBuilder()
                     .setContentId(entry.contentId())
@@ -68,6 +72,7 @@ final class InodeCodec {
             return new DirectoryInode(
                             record.getId(), record.getParentId(), record.getName(), record.getModificationTimeMillis())
                     .withRetention(record.getRetentionMillis())
+                    .withAttributes(record.getDirectoryAttributes())
                     .withChangeTime(record.getChangeTimeMillis());
         }
         FileRecord file = record.getFile();

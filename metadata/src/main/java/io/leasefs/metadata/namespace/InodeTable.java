@@ -24,6 +24,7 @@ final class InodeTable {
     private static final int PAGE_SIZE = 1 << PAGE_SHIFT;
     private static final long PAGE_BYTES = 320;
     private static final long CHUNK_BYTES = 12;
+    private static final long OBJECT_RECORD_BYTES = 100;
 
     private final Long2ObjectOpenHashMap<Page> pages = new Long2ObjectOpenHashMap<>();
     private long snapshotCount;
@@ -36,16 +37,29 @@ final class InodeTable {
 
     private static long estimateHeapBytes(Inode inode) {
         return Namespace.estimateHeapBytes(1, inode.name().length())
-                + (inode instanceof FileInode file
-                        ? CHUNK_BYTES * file.chunkCount() + estimatePublicationBytes(file)
-                        : 0);
+                + switch (inode) {
+                    case FileInode file -> CHUNK_BYTES * file.chunkCount() + estimatePublicationBytes(file);
+                    case DirectoryInode directory ->
+                        directory.attributes().hasMultipartUpload()
+                                ? ObjectEditor.estimateHeapBytes(directory
+                                        .attributes()
+                                        .getMultipartUpload()
+                                        .getAttributes())
+                                : 0;
+                    case TrashEntry _ -> 0;
+                };
     }
 
     /** A close that publishes a file creates its missing parents and cannot be refused, so they count in advance. */
     private static long estimatePublicationBytes(FileInode file) {
         Lease lease = file.lease();
         if (lease != null && lease.publication() != null) {
-            return Namespace.estimatePathBytes(lease.publication().getPath());
+            return Namespace.estimatePathBytes(lease.publication().getPath())
+                    + ObjectEditor.estimateHeapBytes(
+                            lease.publication().getObject().getAttributes());
+        }
+        if (file.upload() != null && file.upload().hasObjectAttributes()) {
+            return OBJECT_RECORD_BYTES + file.upload().getObjectAttributes().size();
         }
         return file.upload() != null && file.parentId() == Inode.TRASH_PARENT_ID
                 ? Namespace.estimatePathBytes(file.name())

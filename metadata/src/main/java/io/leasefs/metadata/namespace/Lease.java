@@ -35,6 +35,10 @@ public record Lease(
         return new Lease(sessionId, chunks, publication, interruptedEpoch, salvage);
     }
 
+    Lease withPublication(CreateFile request) {
+        return new Lease(sessionId, openChunks, request, interruptedEpoch, salvage);
+    }
+
     Lease withSalvage(@Nullable SalvageRecord record) {
         return new Lease(sessionId, openChunks, publication, interruptedEpoch, record);
     }

@@ -10,13 +10,7 @@ import io.leasefs.metadata.wire.LogEntry;
 import io.leasefs.metadata.wire.LossCheck;
 import io.leasefs.metadata.wire.Maintenance;
 import io.leasefs.protocol.ClusterVersions;
-import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.LeaseFsException;
-import io.leasefs.protocol.wire.Delete;
-import io.leasefs.protocol.wire.DeletionCause;
-import io.leasefs.protocol.wire.EditRequest;
-import io.leasefs.protocol.wire.EditResult;
-import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.HoldRecord;
 import io.leasefs.protocol.wire.LogPosition;
 import io.leasefs.protocol.wire.MetadataResponse;
@@ -24,7 +18,6 @@ import io.leasefs.protocol.wire.SessionGrant;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that the log determines. Applying an entry reads no clock or setting and performs no I/O, so every
@@ -34,7 +27,6 @@ public final class MetadataState {
     public static final int LOG_FORMAT_VERSION = LogFormat.CURRENT_VERSION;
 
     private static final MetadataResponse SUCCESS = MetadataResponse.getDefaultInstance();
-    private static final MetadataResponse EMPTY_EDIT_RESULT = createResponse(EditResult.newBuilder());
 
     private final OpenFileIndex openFiles = new OpenFileIndex();
     private final List<StateListener> listeners = new ArrayList<>(List.of(openFiles));
@@ -46,12 +38,11 @@ public final class MetadataState {
     private final GrowingFiles growingFiles;
     private final IdAllocator idAllocator;
     private final Namespace namespace;
-    private final PathEditor pathEditor;
     private final FileEditor fileEditor;
     private final SalvagedRanges salvagedRanges;
     private final SalvageEditor salvageEditor;
     private final TrashEditor trashEditor;
-    private final UploadEditor uploadEditor;
+    private final ClientEditor clientEditor;
     private final NamespaceLoader namespaceLoader;
     private final Retention retention;
     private final RetentionGuard retentionGuard;
@@ -71,16 +62,15 @@ public final class MetadataState {
         idAllocator = new IdAllocator(header.getIdCounters());
         maintenance = new MaintenanceState(idAllocator, header.getMaintenance());
         namespace = new Namespace(idAllocator, broadcaster, this::getTrashEditor);
-        pathEditor = new PathEditor(namespace);
         namespace.raiseLogFormatVersion(LogFormat.getVersion(header));
         namespace.advanceExpiryClock(header.getExpiryClockMillis());
         namespace.advanceChangeClock(header.getChangeClockMillis());
         growingFiles = new GrowingFiles(namespace, header);
         listeners.add(growingFiles);
-        fileEditor = new FileEditor(namespace, idAllocator, sessions, growingFiles);
+        var objectEditor = new ObjectEditor(namespace, idAllocator, sessions, tokens);
+        fileEditor = new FileEditor(namespace, idAllocator, sessions, growingFiles, objectEditor);
         salvagedRanges = new SalvagedRanges(header.getSalvagedRangesList());
         salvageEditor = new SalvageEditor(namespace, idAllocator, fileEditor, salvagedRanges);
-        uploadEditor = new UploadEditor(namespace, fileEditor, sessions);
         trashEditor = new TrashEditor(namespace, idAllocator, fileEditor, openFiles);
         namespaceLoader = new NamespaceLoader(namespace, idAllocator, trashEditor);
         retention = new Retention(namespace);
@@ -101,6 +91,7 @@ public final class MetadataState {
         tokens.setSigningSalt(header.getSigningSalt());
         holdsToLoad = header.getHoldsList();
         header.getRefusedCreationsList().forEach(namespace.getRefusedCreations()::addRecord);
+        clientEditor = new ClientEditor(this, feedEditor, trashEditor, objectEditor);
     }
 
     /** Returns the state before the first entry: an empty root directory. */
@@ -357,7 +348,7 @@ public final class MetadataState {
                         edit.getClientEdit(),
                         getLogFormatVersion(),
                         () -> unfencedChunks.collectChunks(
-                                () -> observeClientEdit(edit, timeMillis, editIndex, observer)));
+                                () -> clientEditor.applyEdit(edit, timeMillis, editIndex, observer)));
             }
             case OPEN_SESSION -> {
                 tokens.checkSessionOwner(edit.getOwnerTokenHash());
@@ -400,120 +391,14 @@ public final class MetadataState {
             case FINISH_SALVAGE -> salvageEditor.finishSalvage(edit.getFinishSalvage(), timeMillis);
             case SET_SURVEYED_GENERATION -> maintenance.setSurveyedGeneration(edit.getSetSurveyedGeneration());
             case CLEAR_SALVAGED_RANGES_GENERATION -> clearSalvagedRanges(edit.getClearSalvagedRangesGeneration());
+            case EXPIRE_UPLOADS_BEFORE_CLOCK_MILLIS ->
+                namespace.getMultipartUploads().expireUploads(edit.getExpireUploadsBeforeClockMillis());
             case ASSIGN_FEED -> ingestTable.assignFeed(edit.getAssignFeed());
             case SKIP_CHUNKS -> fileEditor.skipChunks(edit.getSkipChunks());
             case OPERATION_NOT_SET ->
                 throw new IOException("log entry " + appliedIndex + " has an edit of an unknown type");
         }
         return SUCCESS;
-    }
-
-    private MetadataResponse observeClientEdit(Edit edit, long timeMillis, int editIndex, EditObserver observer) {
-        long lastEntryId = namespace.getTrash().getLastEntryId();
-        String publicationPath = findPublicationPath(edit.getClientEdit());
-        MetadataResponse response;
-        try {
-            response = applyClientEdit(edit, timeMillis);
-        } catch (LeaseFsException error) {
-            response = createResponse(error);
-        }
-        observer.onEditApplied(
-                editIndex,
-                edit.getClientEdit(),
-                response,
-                response.hasFailure() ? publicationPath : namespace.getTrash().findOverwrittenPathAfter(lastEntryId));
-        return response;
-    }
-
-    /** Returns the path at which {@code request} publishes a file by closing it, or null. */
-    private @Nullable String findPublicationPath(EditRequest request) {
-        FileInode file = request.hasClose()
-                ? namespace.findFile(request.getClose().getLease().getFileId())
-                : null;
-        Lease lease = file == null ? null : file.lease();
-        return lease == null || lease.publication() == null || lease.sessionId() != request.getSessionId()
-                ? null
-                : lease.publication().getPath();
-    }
-
-    private MetadataResponse applyClientEdit(Edit edit, long timeMillis) throws LeaseFsException {
-        EditRequest request = edit.getClientEdit();
-        long sessionId = request.getSessionId();
-        if (getLogFormatVersion() >= LogFormat.VERSION_4
-                && !tokens.isAdministrator(sessions.getOwnerTokenHash(sessionId))) {
-            retentionGuard.checkEdit(request);
-        }
-        switch (request.getOperationCase()) {
-            case CREATE -> {
-                return createResponse(
-                        EditResult.newBuilder().setLease(feedEditor.createFile(sessionId, request.getCreate())));
-            }
-            case APPEND_PATH -> {
-                return createResponse(EditResult.newBuilder()
-                        .setLease(fileEditor.appendFile(
-                                sessionId, FilePath.parse(request.getAppendPath()), timeMillis, edit)));
-            }
-            case RECOVER_PATH -> {
-                return createResponse(EditResult.newBuilder()
-                        .setRecovery(fileEditor.startRecovery(FilePath.parse(request.getRecoverPath()))));
-            }
-            case FEED -> {
-                ingestTable.checkClaim(request.getFeed());
-                return createResponse(
-                        EditResult.newBuilder().setFeed(feedEditor.applyEdit(sessionId, request.getFeed())));
-            }
-            case FENCE_UPLOAD -> {
-                return createResponse(EditResult.newBuilder()
-                        .setUpload(uploadEditor.fenceUpload(sessionId, request.getFenceUpload())));
-            }
-            case RESUME_UPLOAD -> {
-                return createResponse(EditResult.newBuilder()
-                        .setLease(uploadEditor.resumeUpload(sessionId, request.getResumeUpload(), timeMillis, edit)));
-            }
-            case DECLARE_UPLOAD_LENGTH -> uploadEditor.declareLength(sessionId, request.getDeclareUploadLength());
-            case MAKE_DIRECTORY ->
-                pathEditor.makeDirectory(
-                        FilePath.parse(request.getMakeDirectory().getPath()),
-                        request.getMakeDirectory().getCreateParents(),
-                        timeMillis);
-            case RENAME ->
-                pathEditor.renamePath(
-                        FilePath.parse(request.getRename().getSourcePath()),
-                        FilePath.parse(request.getRename().getTargetPath()),
-                        request.getRename().getOverwrite(),
-                        timeMillis);
-            case DELETE -> deletePath(request.getDelete(), timeMillis);
-            case RESTORE -> trashEditor.restoreEntry(request.getRestore(), timeMillis);
-            case EMPTY_TRASH -> {
-                return createResponse(
-                        EditResult.newBuilder().setEmptyTrash(trashEditor.emptyTrash(request.getEmptyTrash())));
-            }
-            case CHANGE_FEEDS -> ingestTable.changeFeeds(request.getChangeFeeds(), timeMillis);
-            case SET_RETENTION -> retention.setPolicy(request.getSetRetention());
-            case SET_HOLD -> namespace.getHolds().setHold(request.getSetHold(), getOwnerName(sessionId), timeMillis);
-            case SET_MODIFICATION_TIME -> {
-                FilePath path = FilePath.parse(request.getSetModificationTime().getPath());
-                pathEditor.setModificationTime(
-                        path, request.getSetModificationTime().getTimeMillis(), timeMillis);
-                growingFiles.removeFile(namespace.resolvePath(path).id());
-            }
-            case ADD_CHUNKS -> fileEditor.addChunks(sessionId, request.getAddChunks());
-            case SEAL_CHUNKS -> fileEditor.sealChunks(sessionId, request.getSealChunks(), timeMillis);
-            case CLOSE -> fileEditor.closeFile(sessionId, request.getClose(), timeMillis);
-            case ABANDON -> fileEditor.abandonLease(sessionId, request.getAbandon());
-            case OPERATION_NOT_SET ->
-                throw LeaseFsException.create(ErrorCode.INVALID_ARGUMENT, "the edit has no known operation");
-        }
-        return EMPTY_EDIT_RESULT;
-    }
-
-    private void deletePath(Delete request, long timeMillis) throws LeaseFsException {
-        FilePath path = FilePath.parse(request.getPath());
-        if (request.hasPrecondition()) {
-            Namespace.checkPrecondition(path, namespace.resolvePath(path), request.getPrecondition());
-        }
-        pathEditor.deletePath(
-                path, request.getRecursive(), request.getPermanent() ? null : DeletionCause.DELETED, timeMillis);
     }
 
     private void revokeToken(ByteString secretHash) {
@@ -561,10 +446,6 @@ public final class MetadataState {
                 fileEditor.revokeLeaseOfEndedSession(fileId);
             }
         }
-    }
-
-    private static MetadataResponse createResponse(EditResult.Builder result) {
-        return MetadataResponse.newBuilder().setEditResult(result).build();
     }
 
     private static MetadataResponse createResponse(LeaseFsException error) {

@@ -37,6 +37,7 @@ public final class Namespace {
     private final SubtreeCounts holdCounts = new SubtreeCounts(this::getInode);
     private final HoldTable holds = new HoldTable(this, holdCounts);
     private final RefusedCreations refusedCreations = new RefusedCreations(this);
+    private final MultipartUploads multipartUploads = new MultipartUploads(this);
     private final IdAllocator idAllocator;
     private final StateListener listener;
     private final Supplier<TrashEditor> trashEditor;
@@ -109,6 +110,10 @@ public final class Namespace {
 
     public RefusedCreations getRefusedCreations() {
         return refusedCreations;
+    }
+
+    public MultipartUploads getMultipartUploads() {
+        return multipartUploads;
     }
 
     public TrashIndex getTrash() {
@@ -207,6 +212,10 @@ public final class Namespace {
         if (ancestor.parentId() == Inode.TRASH_PARENT_ID) {
             names.addFirst(ancestor.name());
             return String.join("/", names) + " (in the trash)";
+        }
+        if (ancestor instanceof DirectoryInode directory
+                && directory.attributes().hasMultipartUpload()) {
+            return "%s (part %s of a multipart upload)".formatted(directory.name(), inode.name());
         }
         return ancestor.id() == Inode.ROOT_ID ? "/" + String.join("/", names) : "unlinked inode " + inode.id();
     }
@@ -309,8 +318,18 @@ public final class Namespace {
         putFile(markChanged(file.withLink(parentId, path.getName()), timeMillis));
     }
 
+    /** Links a closed file that was created with {@code publication}, or throws if that path does not permit it any more. */
+    void publishFile(FileInode file, CreateFile publication, long timeMillis) throws LeaseFsException {
+        Target target = findFileTarget(publication);
+        if (publication.getReplaceManifest()) {
+            linkManifest(file, target, timeMillis);
+        } else {
+            linkFile(file, target, timeMillis);
+        }
+    }
+
     /** Like {@link #linkFile}, but removes the older of two files. Uploads of one manifest may complete out of order. */
-    void linkManifest(FileInode file, Target target, long timeMillis) {
+    private void linkManifest(FileInode file, Target target, long timeMillis) {
         if (target.inode() instanceof FileInode existing) {
             if (existing.id() > file.id()) {
                 removeFile(requireNonNull(findFile(file.id())));

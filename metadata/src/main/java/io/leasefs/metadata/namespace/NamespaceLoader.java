@@ -60,8 +60,14 @@ final class NamespaceLoader {
                         directory.modificationTimeMillis(),
                         directory.changeTimeMillis(),
                         directory.retentionMillis(),
+                        directory.attributes(),
                         getIndex(directory.id())));
             case TrashEntry entry -> namespace.putTrashEntry(entry);
+        }
+        if (namespace.getInode(inode.id()) instanceof DirectoryInode directory
+                && directory.attributes().hasMultipartUpload()) {
+            checkArgument(directory.parentId() == Inode.NO_PARENT_ID, "multipart upload %s has a parent", inode.id());
+            namespace.getMultipartUploads().addUpload(directory);
         }
         if (inode.parentId() == Inode.DETACHED_PARENT_ID) {
             namespace.markDetached(namespace.getDirectory(inode.id()));

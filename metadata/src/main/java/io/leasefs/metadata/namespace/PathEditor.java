@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The edits that a client makes by path. Each checks all of its preconditions before its first change of the {@link Namespace}. */
 final class PathEditor {
     /** A delete reclaims this many inodes at once, so that a small tree needs no further edit. */
-    private static final int INLINE_RECLAIM_COUNT = 64;
+    static final int INLINE_RECLAIM_COUNT = 64;
 
     private static final long MAX_MODIFICATION_TIME_MILLIS =
             Instant.parse("9999-12-31T23:59:59Z").toEpochMilli();
@@ -32,6 +32,9 @@ final class PathEditor {
             namespace.createDirectories(path, timeMillis);
         } else if (!createParents || existing instanceof FileInode) {
             throw Namespace.createAlreadyExists(path);
+        } else if (existing instanceof DirectoryInode directory
+                && directory.attributes().getIsImplicit()) {
+            namespace.putInode(directory.withImplicit(false));
         }
     }
 

@@ -97,6 +97,12 @@ public final class TokenTable {
         return entry == null ? ownerTokenHash.isEmpty() : entry.record().getCanAdminister();
     }
 
+    /** Returns whether the owner of a session has the write permission. */
+    boolean canWrite(ByteString ownerTokenHash) {
+        TokenEntry entry = entriesByHash.get(ownerTokenHash);
+        return entry == null ? ownerTokenHash.isEmpty() : entry.record().getCanWrite();
+    }
+
     /** Returns the owner of a session that {@code token} opens. The token was authenticated in this same state. */
     public ByteString getSessionOwnerHash(ByteString token) {
         ByteString hash = Token.computeHash(token);

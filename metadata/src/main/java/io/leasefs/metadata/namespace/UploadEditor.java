@@ -52,7 +52,7 @@ final class UploadEditor {
     }
 
     static UploadRecord internRecord(UploadRecord record) {
-        return record.getIsComplete() ? COMPLETE : record;
+        return record.getIsComplete() && !record.hasObjectAttributes() ? COMPLETE : record;
     }
 
     UploadStatus fenceUpload(long sessionId, FenceUpload request) throws LeaseFsException {
@@ -119,7 +119,7 @@ final class UploadEditor {
         if (file.isOpen()) {
             return file.isRecovering() ? State.RECOVERING : State.WRITING;
         }
-        return COMPLETE.equals(file.upload()) ? State.COMPLETE : State.SUSPENDED;
+        return requireNonNull(file.upload()).getIsComplete() ? State.COMPLETE : State.SUSPENDED;
     }
 
     private FileInode getOwnUpload(long sessionId, UploadId id) throws LeaseFsException {
@@ -129,7 +129,7 @@ final class UploadEditor {
             throw LeaseFsException.create(NOT_FOUND, "%s has no upload with id %d", path, id.getFileId());
         }
         UploadRecord record = file.upload();
-        if (record == null) {
+        if (record == null || record.hasObjectAttributes()) {
             throw LeaseFsException.create(LEASE_LOST, "%s was taken over, or is not a resumable upload", path);
         }
         if (!record.getIsComplete() && !record.getOwnerTokenHash().equals(sessions.getOwnerTokenHash(sessionId))) {

@@ -48,6 +48,7 @@ final class EditValidator {
             case RENAME ->
                 List.of(request.getRename().getSourcePath(), request.getRename().getTargetPath());
             case DELETE -> List.of(request.getDelete().getPath());
+            case OBJECT -> List.of(request.getObject().getPath());
             case RECOVER_PATH -> List.of(request.getRecoverPath());
             case RESTORE ->
                 List.of(request.getRestore().getPath(), request.getRestore().getTargetPath());

@@ -1,14 +1,15 @@
 package io.leasefs.metadata.rpc;
 
 import com.google.protobuf.ByteString;
+import io.leasefs.metadata.access.AccessPolicy;
 import io.leasefs.metadata.alert.AlertKind;
 import io.leasefs.metadata.alert.Alerts;
 import io.leasefs.metadata.log.Responses;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.namespace.Namespace;
+import io.leasefs.metadata.namespace.ObjectEditor;
 import io.leasefs.metadata.namespace.SessionTable;
 import io.leasefs.protocol.error.LeaseFsException;
-import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.ErrorCode;
@@ -42,6 +43,7 @@ final class NamespaceBudget {
     private static final String REMEDY =
             "Delete files or directories with `leasefs rm --permanent` or `leasefs trash empty`, or give every metadata server a larger heap.";
 
+    private final MetadataState state;
     private final Namespace namespace;
     private final SessionTable sessions;
     private final Predicate<MetadataRequest> isRetriedEdit;
@@ -56,6 +58,7 @@ final class NamespaceBudget {
     private long pendingBytes;
 
     NamespaceBudget(MetadataState state, long maxHeapBytes, Predicate<MetadataRequest> isRetriedEdit) {
+        this.state = state;
         this.namespace = state.getNamespace();
         this.sessions = state.getSessions();
         this.isRetriedEdit = isRetriedEdit;
@@ -97,7 +100,7 @@ final class NamespaceBudget {
     }
 
     private boolean tryUseShare(MetadataRequest request, long growthBytes) {
-        return addedBytesByTokenHash.addTo(Token.computeHash(request.getToken()), growthBytes)
+        return addedBytesByTokenHash.addTo(AccessPolicy.getSessionOwnerHash(state, request.getToken()), growthBytes)
                 < (hardLimitBytes - nameLimitBytes) / SHARE_COUNT;
     }
 
@@ -117,7 +120,16 @@ final class NamespaceBudget {
 
     private static long estimateGrowthBytes(EditRequest edit) {
         return switch (edit.getOperationCase()) {
-            case CREATE -> Namespace.estimatePathBytes(edit.getCreate().getPath());
+            case CREATE ->
+                Namespace.estimatePathBytes(edit.getCreate().getPath())
+                        + ObjectEditor.estimateHeapBytes(
+                                edit.getCreate().getObject().getAttributes());
+            case OBJECT ->
+                edit.getObject().hasStartUpload() || edit.getObject().hasPutDirectory()
+                        ? Namespace.estimatePathBytes(edit.getObject().getPath())
+                                + ObjectEditor.estimateHeapBytes(
+                                        edit.getObject().getStartUpload())
+                        : 0;
             case MAKE_DIRECTORY ->
                 Namespace.estimatePathBytes(edit.getMakeDirectory().getPath());
             case RESTORE -> Namespace.estimatePathBytes(edit.getRestore().getTargetPath());

@@ -9,6 +9,7 @@ import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.Inode;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.namespace.Namespace;
+import io.leasefs.metadata.namespace.ObjectEditor;
 import io.leasefs.metadata.namespace.SealedExtents;
 import io.leasefs.metadata.namespace.Utf8OrderIterator;
 import io.leasefs.metadata.storage.StorageManager;
@@ -26,6 +27,7 @@ import io.leasefs.protocol.wire.InodeStatus;
 import io.leasefs.protocol.wire.ListChunks;
 import io.leasefs.protocol.wire.ListDirectory;
 import io.leasefs.protocol.wire.ListRefusedCreations;
+import io.leasefs.protocol.wire.ObjectAttributes;
 import io.leasefs.protocol.wire.OpenChunk;
 import io.leasefs.protocol.wire.RefusedCreationPage;
 import io.leasefs.protocol.wire.SealedChunk;
@@ -210,8 +212,12 @@ final class NamespaceReader {
     }
 
     private InodeStatus describeFileAtPath(FileInode file) {
-        return describeInode(file, false).toBuilder()
-                .setPathChangeTimeMillis(namespace.getPathChangeTimeMillis(file))
+        InodeStatus.Builder status = describeInode(file, false).toBuilder();
+        ObjectAttributes attributes = ObjectEditor.findAttributes(file);
+        if (attributes != null) {
+            status.setObjectAttributes(attributes);
+        }
+        return status.setPathChangeTimeMillis(namespace.getPathChangeTimeMillis(file))
                 .setLeaderTimeMillis(editBatcher.getUnappliedTimeMillis())
                 .build();
     }

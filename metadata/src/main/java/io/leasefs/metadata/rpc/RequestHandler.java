@@ -1,6 +1,7 @@
 package io.leasefs.metadata.rpc;
 
 import com.google.protobuf.ByteString;
+import io.leasefs.metadata.access.AccessPolicy;
 import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.ingest.IngestManager;
 import io.leasefs.metadata.lease.EpochSteps;
@@ -155,7 +156,18 @@ final class RequestHandler {
                                 state.getNamespace().getHolds().listHolds(request.getListHoldsAfterInodeId())));
             // The access filter, which knows the token, adds the page.
             case LIST_FEED_DIRECTORIES -> answerRead(caller, response -> response);
-            case CREATE_READ_LINK, GET_S3_CREDENTIALS -> prepareSigning(caller);
+            case LIST_MULTIPART_UPLOADS ->
+                answerRead(
+                        caller,
+                        response -> response.setMultipartUploadPage(state.getNamespace()
+                                .getMultipartUploads()
+                                .listUploads(request.getListMultipartUploads())));
+            case LIST_PARTS ->
+                answerRead(
+                        caller,
+                        response -> response.setPartPage(
+                                state.getNamespace().getMultipartUploads().listParts(request.getListParts())));
+            case CREATE_READ_LINK, GET_S3_CREDENTIALS, GET_S3_WRITE_CREDENTIALS -> prepareSigning(caller);
             case GET_STATUS, REDEEM_READ_LINK, REDEEM_S3_SIGNATURE, BODY_NOT_SET ->
                 callback.accept(Responses.wrapFailure(
                         LeaseFsException.createFailure(ErrorCode.INVALID_ARGUMENT, "the request has no known type")));
@@ -167,7 +179,7 @@ final class RequestHandler {
                 Edit.newBuilder()
                         .setOpenSession(Empty.getDefaultInstance())
                         .setLeaseTimeoutMillis(settings.leaseTimeout().toMillis())
-                        .setOwnerTokenHash(state.getTokens().getSessionOwnerHash(token))
+                        .setOwnerTokenHash(AccessPolicy.getSessionOwnerHash(state, token))
                         .build(),
                 response -> callback.accept(addSessionSettings(response)));
     }

@@ -19,14 +19,16 @@ class SignedS3RequestTest {
     @Test
     void takesPathAndExpiryFromTheSignedBytes() throws IOException {
         assertThat(parseRequest("GET", "/cameras/17/a%2Bb%20c.ts", "X-Amz-Expires=60"))
-                .isEqualTo(new SignedS3Request(FilePath.parse("/cameras/17/a+b c.ts"), true, NOW_MILLIS + 60_000));
+                .isEqualTo(new SignedS3Request(
+                        FilePath.parse("/cameras/17/a+b c.ts"), true, SignedS3Request.Kind.READ, NOW_MILLIS + 60_000));
         assertThat(parseRequest("GET", "/cameras", "list-type=2&prefix=17%2Fday"))
-                .isEqualTo(new SignedS3Request(FilePath.parse("/cameras/17"), false, NOW_MILLIS + 900_000));
+                .isEqualTo(new SignedS3Request(
+                        FilePath.parse("/cameras/17"), false, SignedS3Request.Kind.READ, NOW_MILLIS + 900_000));
     }
 
     @Test
     void refusesOtherMethodsLongValiditiesFutureTimesAndInvalidPaths() {
-        assertThatThrownBy(() -> parseRequest("PUT", "/cameras/a", "")).hasMessageContaining("GET or HEAD");
+        assertThatThrownBy(() -> parseRequest("PATCH", "/cameras/a", "")).hasMessageContaining("the method must be");
         assertThatThrownBy(() -> parseRequest("GET", "/cameras/a", "X-Amz-Expires=604801"))
                 .hasMessageContaining("X-Amz-Expires");
         assertThatThrownBy(() -> parseRequest("GET", "/cameras/17/../18/a", "")).isInstanceOf(NotFoundException.class);

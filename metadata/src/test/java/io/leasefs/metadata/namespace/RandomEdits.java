@@ -9,17 +9,24 @@ import io.leasefs.protocol.wire.AddChunk;
 import io.leasefs.protocol.wire.AddChunks;
 import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.Delete;
+import io.leasefs.protocol.wire.DeleteObject;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.EmptyTrash;
 import io.leasefs.protocol.wire.FeedEdit;
 import io.leasefs.protocol.wire.FenceUpload;
 import io.leasefs.protocol.wire.FileLease;
+import io.leasefs.protocol.wire.ListMultipartUploads;
 import io.leasefs.protocol.wire.MakeDirectory;
+import io.leasefs.protocol.wire.MultipartUploadStatus;
+import io.leasefs.protocol.wire.ObjectAttributes;
+import io.leasefs.protocol.wire.ObjectCreation;
+import io.leasefs.protocol.wire.ObjectEdit;
 import io.leasefs.protocol.wire.Rename;
 import io.leasefs.protocol.wire.RestoreEntry;
 import io.leasefs.protocol.wire.ResumeUpload;
 import io.leasefs.protocol.wire.RetentionPolicy;
 import io.leasefs.protocol.wire.SealChunks;
+import io.leasefs.protocol.wire.SetObjectChecksum;
 import io.leasefs.protocol.wire.SetRetention;
 import io.leasefs.protocol.wire.UploadId;
 import java.util.List;
@@ -114,6 +121,44 @@ public final class RandomEdits {
         return EditRequest.newBuilder().setFeed(edit);
     }
 
+    private ObjectEdit.Builder generateObjectEdit() {
+        ObjectEdit.Builder edit = ObjectEdit.newBuilder().setPath(generatePath());
+        return switch (random.nextInt(6)) {
+            case 0 -> edit.setAbortUploadId(generateRecentId());
+            case 1 -> edit.setSetChecksum(SetObjectChecksum.newBuilder().setFileId(generateRecentId()));
+            case 2 -> edit.setDeleteObject(DeleteObject.newBuilder().setFileId(perturbValue(0)));
+            case 3 -> edit.setPutDirectory(true);
+            case 4 -> edit.setDeleteDirectory(true);
+            default -> edit.setStartUpload(ObjectAttributes.getDefaultInstance());
+        };
+    }
+
+    private CreateFile.Builder generateObjectCreation() {
+        CreateFile.Builder creation = CreateFile.newBuilder()
+                .setPath(generatePath())
+                .setCreateParents(true)
+                .setPublishOnClose(true)
+                .setOverwrite(random.nextBoolean());
+        ObjectCreation.Builder object = creation.getObjectBuilder();
+        for (MultipartUploadStatus upload : driver.getState()
+                .getNamespace()
+                .getMultipartUploads()
+                .listUploads(
+                        ListMultipartUploads.newBuilder().setMaxUploadCount(3).build())
+                .getUploadsList()) {
+            if (random.nextBoolean()) {
+                creation.setPath(upload.getPath());
+                object.setUploadId(perturbValue(upload.getUploadId()))
+                        .setPartNumber((int) perturbValue(random.nextInt(3)));
+            }
+        }
+        return creation;
+    }
+
+    private long generateRecentId() {
+        return perturbValue(driver.getState().getIdAllocator().getNextInodeId() - random.nextInt(5));
+    }
+
     private UploadId.Builder generateUploadId(FileInode file) {
         return UploadId.newBuilder().setFileId(perturbValue(file.id())).setPath(generatePath());
     }
@@ -137,7 +182,8 @@ public final class RandomEdits {
 
     private EditRequest.Builder generateNamespaceRequest() {
         EditRequest.Builder request = EditRequest.newBuilder();
-        return switch (random.nextInt(13)) {
+        return switch (random.nextInt(15)) {
+            case 13, 14 -> request.setCreate(generateObjectCreation());
             case 0 ->
                 request.setMakeDirectory(
                         MakeDirectory.newBuilder().setPath(generatePath()).setCreateParents(random.nextBoolean()));
@@ -153,7 +199,7 @@ public final class RandomEdits {
                         .setOverwrite(random.nextBoolean()));
             case 4 -> request.setAppendPath(generatePath());
             case 5 -> request.setRecoverPath(generatePath());
-            case 6 -> request;
+            case 6 -> random.nextInt(8) == 0 ? request : request.setObject(generateObjectEdit());
             case 7 ->
                 request.setRestore(RestoreEntry.newBuilder()
                         .setPath(generatePath())

@@ -32,7 +32,7 @@ abstract class LifecycleFixture {
             ClusterOptions.DEFAULT.withSettings(
                     ClusterOptions.DEFAULT
                             .metadataSettings()
-                            .withTrash(new TrashSettings(TRASH_PERIOD, MAX_TRASH_FILES)),
+                            .withTrash(new TrashSettings(TRASH_PERIOD, MAX_TRASH_FILES, TRASH_PERIOD)),
                     ChunkServerSettings.DEFAULT));
     final SimulatedClient client = cluster.createClient();
     final AsyncClient asyncClient = client.getAsyncClient();

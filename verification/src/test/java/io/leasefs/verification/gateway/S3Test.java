@@ -241,9 +241,37 @@ final class S3Test {
     }
 
     @Test
+    void awsCliUploadsMovesAndDeletes() throws Exception {
+        Map<String, String> keys = Splitter.on('\n')
+                .omitEmptyStrings()
+                .withKeyValueSeparator('=')
+                .split(gateway.cluster
+                        .commands()
+                        .runCommand("s3-credentials", "--write")
+                        .getText());
+        Path source = Files.createDirectory(directory.resolve("source"));
+        Files.write(source.resolve("large.mp4"), CONTENT.generateBytes(0, LARGE_BYTES));
+        Files.write(source.resolve("é+ small.ts"), CONTENT.generateBytes(0, 100));
+
+        runAws(keys, "s3", "mb", "s3://proxies").assertSuccess();
+        runAws(keys, "s3", "sync", source.toString(), "s3://proxies/new").assertSuccess();
+        runAws(keys, "s3", "mv", "--recursive", "s3://proxies/new", "s3://proxies/done")
+                .assertSuccess();
+
+        assertThat(gateway.cluster.verifyFile("/proxies/done/large.mp4", CONTENT))
+                .isEqualTo(LARGE_BYTES);
+        assertThat(gateway.cluster.verifyFile("/proxies/done/é+ small.ts", CONTENT))
+                .isEqualTo(100);
+        assertThat(gateway.cluster.client().listDirectory("/proxies")).hasSize(1);
+        runAws(keys, "s3", "rb", "--force", "s3://proxies").assertSuccess();
+        assertThat(gateway.cluster.client().listTrashPage("/proxies", null).getEntriesCount())
+                .isEqualTo(4);
+    }
+
+    @Test
     void awsCliGetsS3Errors() throws Exception {
         assertError(runAws(viewerKeys, "s3", "ls", "s3://cameras/18/"), "AccessDenied");
-        assertError(runAws(viewerKeys, "s3", "rm", LARGE_URL), "NotImplemented");
+        assertError(runAws(viewerKeys, "s3", "rm", LARGE_URL), "AccessDenied");
         assertError(
                 runAws(
                         viewerKeys,
@@ -251,7 +279,7 @@ final class S3Test {
                         "cp",
                         Files.write(directory.resolve("a"), new byte[1 << 20]).toString(),
                         LARGE_URL),
-                "NotImplemented");
+                "AccessDenied");
         assertError(
                 runAws(viewerKeys, "s3api", "get-object-acl", "--bucket", "cameras", "--key", "17/day0"),
                 "NotImplemented");
