@@ -56,13 +56,16 @@ class CaptureTimeTest extends SimulatedRecorder {
                 assertThat(fileMarks.getFirst().getEpochMillis())
                         .isEqualTo(marks.getLast().getEpochMillis());
             }
-            marks.addAll(fileMarks);
+            // A file ends with the tables of the next file's key frame, and that frame's mark starts at them.
+            int frameOffset = Clips.findVideoFrames(reader.readFile(path)).getLast();
+            fileMarks.stream()
+                    .filter(mark -> !mark.time().isKeyFrame() || mark.offset() <= frameOffset)
+                    .forEach(marks::add);
         }
         long startMillis = marks.getFirst().getEpochMillis();
         assertThat(marks.stream()
                         .filter(mark -> mark.time().isKeyFrame())
-                        .map(mark -> Math.round((mark.getEpochMillis() - startMillis) / 40.0))
-                        .distinct())
+                        .map(mark -> Math.round((mark.getEpochMillis() - startMillis) / 40.0)))
                 .containsExactly(0L, 25L, 50L, 75L, 100L, 125L, 150L, 175L);
         assertThat(marks.getLast().getEpochMillis() - startMillis).isBetween(7900L, 8000L);
     }

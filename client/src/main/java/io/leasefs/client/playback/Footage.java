@@ -103,12 +103,13 @@ public final class Footage {
     public boolean isWithinLimit(long fileId, long startOffset, long endOffset) throws IOException {
         try (RunCatalog catalog = loadRuns(limit, false)) {
             RangeSet<Long> offsets = TreeRangeSet.create();
-            for (Piece piece : planPieces(catalog, limit)) {
-                if (piece.run().file().getFileId() == fileId) {
-                    offsets.add(Range.closedOpen(
-                            0L, (long) piece.run().file().requireContainer().getHeaderBytes()));
-                    offsets.add(
-                            Range.closedOpen(piece.start().offset(), piece.end().offset()));
+            // Which of two overlapping runs a playlist names depends on its range, so each counts by itself.
+            for (Run run : catalog.getRuns()) {
+                for (Piece piece : run.file().getFileId() == fileId
+                        ? PiecePlanner.planPieces(List.of(run), limit, limit, false)
+                        : List.<Piece>of()) {
+                    offsets.add(Range.closedOpen(0L, (long) run.file().requireContainer().getHeaderBytes()));
+                    offsets.add(Range.closedOpen(findAllowedStart(piece), piece.end().offset()));
                 }
             }
             return offsets.encloses(Range.closedOpen(startOffset, endOffset));
@@ -166,6 +167,13 @@ public final class Footage {
                 path,
                 TimeRange.formatTime(times.start()),
                 times.hasEnd() ? TimeRange.formatTime(times.end()) : "now");
+    }
+
+    /** A playlist has the frames before the first key frame of a run that continues another. */
+    private long findAllowedStart(Piece piece) {
+        return piece.run().startMillis() >= limit.start().toEpochMilli()
+                ? piece.run().startOffset()
+                : piece.start().offset();
     }
 
     private @Nullable Piece findNewestPiece(RunCatalog catalog, TimeRange range) throws IOException {

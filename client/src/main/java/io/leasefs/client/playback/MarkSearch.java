@@ -36,14 +36,17 @@ final class MarkSearch {
         if (run.isEstimated()) {
             return Estimates.findStart(run, timeMillis);
         }
-        Function<CaptureMark, @Nullable Cut> keyFrames = mark -> mark.time().isKeyFrame() ? Cut.fromMark(mark) : null;
         return findFirstOffsetAfter(run, timeMillis)
-                .thenCompose(offset -> findCut(run, offset, false, keyFrames)
+                .thenCompose(offset -> findCut(run, offset, false, MarkSearch::selectKeyFrame)
                         .thenCompose(
                                 before -> before.isPresent() && before.get().timeMillis() >= minMillis
                                         ? CompletableFuture.completedFuture(before.get())
-                                        : findCut(run, offset, true, keyFrames)
-                                                .thenApply(after -> after.orElse(run.getEnd()))));
+                                        : findKeyFrame(run, offset)));
+    }
+
+    /** Returns the first key frame from {@code offset} on, or else the end of the run. */
+    static CompletableFuture<Cut> findKeyFrame(Run run, long offset) {
+        return findCut(run, offset, true, MarkSearch::selectKeyFrame).thenApply(cut -> cut.orElse(run.getEnd()));
     }
 
     /** Returns the first cut at or after {@code timeMillis} if that is not after {@code maxMillis}, or else the previous one. */
@@ -141,6 +144,10 @@ final class MarkSearch {
             }
             return applyProbes(run, timeMillis, nextLow, nextHigh, probes.subList(1, probes.size()), roundCount);
         });
+    }
+
+    private static @Nullable Cut selectKeyFrame(CaptureMark mark) {
+        return mark.time().isKeyFrame() ? Cut.fromMark(mark) : null;
     }
 
     /** Returns 0 if the marks span no time. */

@@ -1,28 +1,62 @@
 package io.leasefs.client.playback;
 
+import java.util.function.Function;
+import io.leasefs.client.FootageClient;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Iterables;
+import io.leasefs.client.playback.JunctionSearch.Junction;
+import io.leasefs.media.scan.ContainerFormat;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /**
- * Selects the bytes for a range of time, so that each moment occurs once. Where two runs overlap, as after a takeover, the later one
- * starts at its last key frame before the end of the earlier one, and that ends at the same key frame. The footage after a backward step
- * of the clock follows that before the step, although their times overlap.
+ * Selects the bytes for a range of time, so that each frame occurs once. Where two runs overlap, as after a takeover, the earlier one ends
+ * before the first key frame that both have, because it is that of the recorder that failed. If they have none in common, the later one
+ * starts at its last key frame before the end of the earlier one, and that ends at the same time. The footage after a backward step of the
+ * clock follows that before the step, although their times overlap.
  */
 final class PiecePlanner {
     /** The leader rounds times down by up to this much. */
     private static final long ROUNDING_MILLIS = 10;
 
-    /** Two receivers are taken to get one key frame within this time. */
+    /** Two encoders of one camera are taken to deliver a key frame within this time. */
     private static final long SKEW_MILLIS = 100;
 
-    /** A run, and the time from which it is needed. */
-    private record Selection(Run run, long fromMillis, boolean overlapsPrevious, boolean isContinuation) {}
+    /** Two runs with a longer gap between them are taken to have no frame in common. */
+    private static final long MAX_SEARCHED_GAP_MILLIS = 1000;
 
-    private PiecePlanner() {}
+    /** Bounds the runs in which one search looks, on each side of the previous run. */
+    private static final int MAX_SEARCHED_RUN_COUNT = 3;
+
+    /**
+     * A run, and the time from which it is needed if times decide.
+     *
+     * @param successors the runs with which the recorder of the previous selection continues
+     */
+    private record Selection(
+            Run run, long fromMillis, boolean overlapsPrevious, boolean isContinuation, List<Run> successors) {}
+
+    private final long fromMillis;
+    private final long toMillis;
+    private final long minMillis;
+    private final long maxMillis;
+    private final boolean isFollowing;
+    private final List<Selection> selections = new ArrayList<>();
+    private final List<Piece> pieces = new ArrayList<>();
+
+    private PiecePlanner(TimeRange range, TimeRange limit, boolean isFollowing) {
+        fromMillis = range.start().toEpochMilli();
+        toMillis = range.end().toEpochMilli();
+        minMillis = limit.start().toEpochMilli();
+        maxMillis = limit.end().toEpochMilli();
+        this.isFollowing = isFollowing;
+    }
 
     /**
      * No piece has a frame outside {@code limit}, which encloses {@code range}.
@@ -31,82 +65,33 @@ final class PiecePlanner {
      */
     static List<Piece> planPieces(List<Run> runs, TimeRange range, TimeRange limit, boolean isFollowing)
             throws IOException {
-        long toMillis = range.end().toEpochMilli();
-        List<Selection> selections = selectRuns(runs, range.start().toEpochMilli(), toMillis, isFollowing);
-        if (selections.isEmpty()) {
-            return List.of();
+        var planner = new PiecePlanner(range, limit, isFollowing);
+        planner.selectRuns(runs);
+        if (!planner.selections.isEmpty()) {
+            planner.cutSelections();
         }
-        long minMillis = limit.start().toEpochMilli();
-        long maxMillis = limit.end().toEpochMilli();
-        // The header, the end and the starts are read at once.
-        selections.get(0).run.file().getContainer();
-        CompletableFuture<Cut> lastEnd =
-                MarkSearch.findEnd(selections.get(selections.size() - 1).run, toMillis, maxMillis);
-        List<Cut> starts = Futures.mapInParallel(
-                selections,
-                selection -> selection.isContinuation
-                        ? CompletableFuture.completedFuture(selection.run.getStart())
-                        : findStart(selection, minMillis));
-        List<Cut> ends = Futures.mapInParallel(
-                IntStream.range(0, selections.size()).boxed().toList(), index -> {
-                    if (index == selections.size() - 1) {
-                        return lastEnd;
-                    }
-                    Selection next = selections.get(index + 1);
-                    Cut nextStart = starts.get(index + 1);
-                    boolean isReplaced = next.overlapsPrevious && nextStart.offset() < next.run.endOffset();
-                    return MarkSearch.findEnd(
-                            selections.get(index).run,
-                            isReplaced ? Math.min(toMillis, nextStart.timeMillis() - SKEW_MILLIS) : toMillis,
-                            maxMillis);
-                });
-        var pieces = new ArrayList<Piece>();
-        for (int index = 0; index < selections.size(); index++) {
-            Selection selection = selections.get(index);
-            if (starts.get(index).offset() < ends.get(index).offset()
-                    && starts.get(index).timeMillis() < toMillis) {
-                boolean isContinuation = selection.isContinuation
-                        && !pieces.isEmpty()
-                        && pieces.get(pieces.size() - 1).run().equals(selections.get(index - 1).run);
-                if (selection.isContinuation
-                        || starts.get(index).offset() == selection.run.startOffset()
-                        || !Piece.hasOnlyTables(starts.get(index), ends.get(index))) {
-                    pieces.add(new Piece(selection.run, starts.get(index), ends.get(index), isContinuation));
-                }
-            }
-        }
-        return pieces;
+        return planner.pieces;
     }
 
-    private static CompletableFuture<Cut> findStart(Selection selection, long minMillis) {
-        Run run = selection.run;
-        // A remuxer skips to the first key frame, so the start of a file needs no index.
-        return run.startOffset() == 0 && selection.fromMillis < run.startMillis()
-                ? CompletableFuture.completedFuture(run.getStart())
-                : MarkSearch.findStart(run, selection.fromMillis, minMillis);
-    }
-
-    private static List<Selection> selectRuns(List<Run> runs, long fromMillis, long toMillis, boolean isFollowing) {
-        var selections = new ArrayList<Selection>();
-        Run previous = null;
+    private void selectRuns(List<Run> allRuns) {
         // The sort is stable, so runs with equal times stay in the order of their recording.
-        for (Run run : runs.stream()
+        List<Run> runs = allRuns.stream()
                 .filter(run -> run.startMillis() < toMillis && run.endMillis() >= fromMillis)
                 .sorted(Comparator.comparingInt(Run::clockStepCount)
                         .thenComparingLong(run -> run.startMillis() / ROUNDING_MILLIS))
-                .toList()) {
+                .toList();
+        Run previous = null;
+        for (int index = 0; index < runs.size(); index++) {
+            Run run = runs.get(index);
             if (previous == null || previous.clockStepCount() != run.clockStepCount()) {
-                selections.add(new Selection(run, fromMillis, false, false));
+                selections.add(new Selection(run, fromMillis, false, false, List.of()));
             } else if (run.isEstimated()
                     || previous.isEstimated()
                     || run.startMillis() >= previous.endMillis() - ROUNDING_MILLIS) {
                 // An estimate is no evidence of an overlap.
-                boolean isContinuation = run.startMillis() >= fromMillis
-                        && (run.file().equals(previous.file())
-                                ? run.startOffset() == previous.endOffset()
-                                : !run.isDiscontinuity()
-                                        && run.startMillis() <= previous.endMillis() + Run.JOIN_TOLERANCE_MILLIS);
-                selections.add(new Selection(run, fromMillis, false, isContinuation));
+                boolean isContinuation = run.startMillis() >= fromMillis && continuesRun(previous, run);
+                selections.add(
+                        new Selection(run, fromMillis, false, isContinuation, listSuccessors(previous, runs, index)));
             } else if (run.endMillis() > previous.endMillis() + 2 * ROUNDING_MILLIS
                     && previous.endMillis() < toMillis) {
                 selections.add(new Selection(
@@ -115,12 +100,151 @@ final class PiecePlanner {
                                 ? previous.endMillis() + SKEW_MILLIS
                                 : Math.max(fromMillis, previous.endMillis() - SKEW_MILLIS),
                         true,
-                        false));
+                        false,
+                        listSuccessors(previous, runs, index)));
             } else {
                 continue;
             }
             previous = run;
         }
-        return selections;
+    }
+
+    private static boolean continuesRun(Run previous, Run run) {
+        return run.file().equals(previous.file())
+                ? run.startOffset() == previous.endOffset()
+                : !run.isDiscontinuity()
+                        && run.startMillis() >= previous.endMillis() - ROUNDING_MILLIS
+                        && run.startMillis() <= previous.endMillis() + Run.JOIN_TOLERANCE_MILLIS;
+    }
+
+    /** Returns the runs that continue {@code previous}, and start during the run at {@code index}. */
+    private static List<Run> listSuccessors(Run previous, List<Run> runs, int index) {
+        var successors = new ArrayList<Run>();
+        for (Run run : runs.subList(index + 1, runs.size())) {
+            if (run.startMillis() > runs.get(index).endMillis()
+                    || run.clockStepCount() != previous.clockStepCount()
+                    || successors.size() == MAX_SEARCHED_RUN_COUNT) {
+                break;
+            }
+            if (!run.isEstimated() && continuesRun(Iterables.getLast(successors, previous), run)) {
+                successors.add(run);
+            }
+        }
+        return successors;
+    }
+
+    private void cutSelections() throws IOException {
+        List<Integer> indexes = IntStream.range(0, selections.size()).boxed().toList();
+        // The header, the end and the starts are read at once.
+        selections.get(0).run.file().getContainer();
+        CompletableFuture<Cut> lastEnd = MarkSearch.findEnd(Iterables.getLast(selections).run, toMillis, maxMillis);
+        List<Cut> starts = Futures.mapInParallel(selections, this::findStart);
+        List<Optional<Junction>> junctions = Futures.mapInParallel(indexes, this::findJunction);
+        List<Cut> ends = Futures.mapInParallel(indexes, index -> {
+            if (index == selections.size() - 1) {
+                return lastEnd;
+            }
+            Selection next = selections.get(index + 1);
+            Cut nextStart = starts.get(index + 1);
+            boolean isReplaced = next.overlapsPrevious
+                    && junctions.get(index + 1).isEmpty()
+                    && nextStart.offset() < next.run.endOffset();
+            return MarkSearch.findEnd(
+                    selections.get(index).run,
+                    isReplaced ? Math.min(toMillis, nextStart.timeMillis() - SKEW_MILLIS) : toMillis,
+                    maxMillis);
+        });
+        for (int index : indexes) {
+            Selection selection = selections.get(index);
+            Junction junction = junctions.get(index).orElse(null);
+            Cut start = junction == null ? starts.get(index) : junction.start();
+            Cut end = ends.get(index);
+            if (start.offset() >= end.offset() || start.timeMillis() >= toMillis) {
+                continue;
+            }
+            if (junction != null) {
+                endPiecesAt(junction, selection.successors);
+                // Both fragments start with the same frame, which precedes their key frame.
+                boolean isContinuation = start.hasLeadingFrames()
+                        && !pieces.isEmpty()
+                        && selection.run.file().requireContainer().getFormat() == ContainerFormat.FRAGMENTED_MP4;
+                pieces.add(new Piece(selection.run, start, end, isContinuation));
+            } else if (selection.isContinuation
+                    || start.offset() == selection.run.startOffset()
+                    || !Piece.hasOnlyTables(start, end)) {
+                boolean isContinuation = selection.isContinuation
+                        && !pieces.isEmpty()
+                        && Iterables.getLast(pieces).run().equals(selections.get(index - 1).run);
+                pieces.add(new Piece(selection.run, start, end, isContinuation));
+            }
+        }
+    }
+
+    private CompletableFuture<Cut> findStart(Selection selection) {
+        Run run = selection.run;
+        // A remuxer skips to the first key frame, so the start of a file needs no index.
+        return selection.isContinuation || (run.startOffset() == 0 && selection.fromMillis < run.startMillis())
+                ? completedFuture(run.getStart())
+                : MarkSearch.findStart(run, selection.fromMillis, minMillis);
+    }
+
+    private CompletableFuture<Optional<Junction>> findJunction(int index) {
+        Selection selection = selections.get(index);
+        Run run = selection.run;
+        Run previous = selections.get(Math.max(0, index - 1)).run;
+        boolean isSameRecorder = run.file().equals(previous.file())
+                || (selection.isContinuation && run.startMillis() <= previous.endMillis() + ROUNDING_MILLIS);
+        if (isFollowing
+                || isSameRecorder
+                || !canShareFrames(previous, run)
+                || (selection.successors.isEmpty()
+                        && run.startMillis() > previous.endMillis() + MAX_SEARCHED_GAP_MILLIS)) {
+            return completedFuture(Optional.empty());
+        }
+        var earlierRuns = new ArrayList<>(List.of(previous));
+        earlierRuns.addAll(selection.successors);
+        for (int earlierIndex = index - 2; earlierIndex >= Math.max(0, index - 1 - MAX_SEARCHED_RUN_COUNT); earlierIndex--) {
+            Run earlier = selections.get(earlierIndex).run;
+            if (canShareFrames(earlier, run) && !earlier.file().equals(run.file())) {
+                earlierRuns.add(earlier);
+            }
+        }
+        Function<Cut, CompletableFuture<Optional<Junction>>> search =
+                start -> JunctionSearch.findJunction(run, start, earlierRuns);
+        // If both runs cover the start of the range, the earlier one selects the first key frame as far as possible.
+        return MarkSearch.findStart(run, fromMillis, minMillis)
+                .thenCompose(start -> start.timeMillis() >= fromMillis
+                        ? search.apply(start)
+                        : MarkSearch.findKeyFrame(run, start.offset() + 1)
+                                .thenCompose(search)
+                                .thenCompose(found -> found.isPresent() ? completedFuture(found) : search.apply(start)));
+    }
+
+    private static boolean canShareFrames(Run first, Run second) {
+        return first.clockStepCount() == second.clockStepCount() && !first.isEstimated() && !second.isEstimated();
+    }
+
+    /** Makes the pieces end before the frame of {@code junction}, unless that is beyond the limit. */
+    private void endPiecesAt(Junction junction, List<Run> successors) throws IOException {
+        Run run = junction.earlierRun();
+        for (Run successor : successors.subList(0, successors.indexOf(run) + 1)) {
+            Cut end = FootageClient.waitForResult(MarkSearch.findEnd(successor, toMillis, maxMillis));
+            if (end.offset() > successor.startOffset()) {
+                boolean isContinuation = !pieces.isEmpty()
+                        && continuesRun(Iterables.getLast(pieces).run(), successor);
+                pieces.add(new Piece(successor, successor.getStart(), end, isContinuation));
+            }
+        }
+        for (int index = pieces.size() - 1; index >= Math.max(0, pieces.size() - 1 - 2 * MAX_SEARCHED_RUN_COUNT); index--) {
+            Piece piece = pieces.get(index);
+            if (piece.run().equals(run)) {
+                pieces.subList(index, pieces.size()).clear();
+                Cut end = junction.end().offset() < piece.end().offset() ? junction.end() : piece.end();
+                if (end.offset() > piece.start().offset()) {
+                    pieces.add(new Piece(run, piece.start(), end, piece.isContinuation()));
+                }
+                return;
+            }
+        }
     }
 }

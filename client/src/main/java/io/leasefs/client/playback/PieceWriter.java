@@ -40,8 +40,7 @@ final class PieceWriter {
     /** Returns the container of {@code piece}, if its frames can follow the header {@code first}. */
     static Container checkContainer(Container first, Piece piece) throws IOException {
         Container container = piece.run().file().requireContainer();
-        String conflict =
-                container.getFormat() == first.getFormat() ? first.findConflict(container) : "the container changes";
+        String conflict = first.describeConflict(container);
         if (conflict != null) {
             throw new UnplayableFootageException(
                     "%s at %s, in %s, so one file cannot hold both parts; request each part by itself"

@@ -47,6 +47,10 @@ final class Recording {
         return path;
     }
 
+    String getDirectory() {
+        return path.substring(0, path.lastIndexOf('/'));
+    }
+
     long getFileId() {
         return entry.getFileId();
     }

@@ -1,5 +1,8 @@
 package io.leasefs.client.playback;
 
+import java.time.Instant;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.error.LeaseFsException;
 import com.google.common.collect.Iterables;
 import io.leasefs.client.FootageClient;
 import io.leasefs.protocol.CaptureMark;
@@ -23,6 +26,11 @@ import java.util.concurrent.CompletableFuture;
 final class RunCatalog implements AutoCloseable {
     private static final int MAX_ATTEMPT_COUNT = 5;
 
+    /** The files of one feed overlap by less at the change of a dated directory, except after a takeover. */
+    private static final long MIN_COMPARED_OVERLAP_MILLIS = 5000;
+
+    private static final int MAX_COMPARISON_COUNT = 4;
+
     private final List<Recording> files = new ArrayList<>();
     private final List<Run> runs = new ArrayList<>();
     private final long fromMillis;
@@ -45,6 +53,7 @@ final class RunCatalog implements AutoCloseable {
                     .forEach(entry -> catalog.files.add(new Recording(client, path, entry)));
             try {
                 catalog.resolveRuns(includesEstimates);
+                catalog.checkSingleFeed(path);
                 return catalog;
             } catch (NotFoundException error) {
                 // Retention has deleted a file since the listing, or a recorder an empty one.
@@ -109,6 +118,35 @@ final class RunCatalog implements AutoCloseable {
         }
         if (includesEstimates) {
             runs.addAll(0, Estimates.estimateRuns(untimedFiles, fromMillis, toMillis));
+        }
+    }
+
+    /** The leader does not know the feeds of all files. Two directories with other frames for the same time have one each. */
+    private void checkSingleFeed(FilePath path) throws IOException {
+        Run previous = null;
+        int comparisonCount = 0;
+        for (Run run : runs.stream()
+                .filter(run -> !run.isEstimated())
+                .sorted(Comparator.comparingLong(Run::startMillis))
+                .toList()) {
+            if (previous != null
+                    && Math.min(previous.endMillis(), run.endMillis()) - run.startMillis() > MIN_COMPARED_OVERLAP_MILLIS
+                    && previous.clockStepCount() == run.clockStepCount()
+                    && !previous.file().getDirectory().equals(run.file().getDirectory())
+                    && comparisonCount++ < MAX_COMPARISON_COUNT) {
+                Cut start = FootageClient.waitForResult(MarkSearch.findKeyFrame(run, run.startOffset()));
+                if (FootageClient.waitForResult(JunctionSearch.findJunction(run, start, List.of(previous)))
+                        .isEmpty()) {
+                    throw LeaseFsException.create(
+                            ErrorCode.INVALID_ARGUMENT,
+                            "%s holds several feeds: %s and %s have different footage of %s; name one feed's directory",
+                            path,
+                            previous.file().getPath(),
+                            run.file().getPath(),
+                            TimeRange.formatTime(Instant.ofEpochMilli(run.startMillis())));
+                }
+            }
+            previous = previous == null || run.endMillis() > previous.endMillis() ? run : previous;
         }
     }
 

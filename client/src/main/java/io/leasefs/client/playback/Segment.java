@@ -1,24 +1,33 @@
 package io.leasefs.client.playback;
 
+import io.leasefs.media.splice.Container;
 import io.leasefs.media.scan.ContainerFormat;
 
 /**
  * A group of pictures, as a byte range of a stored file.
  *
- * @param headerBytes the length of the start of the file that a player needs before it
+ * @param container the header of the file
  * @param isDiscontinuity its timestamps may not continue those of the previous segment
  */
 public record Segment(
         String path,
         long fileId,
-        ContainerFormat format,
-        int headerBytes,
+        Container container,
         long startOffset,
         long endOffset,
         long startMillis,
         long endMillis,
         boolean isDiscontinuity) {
+    public ContainerFormat getFormat() {
+        return container.getFormat();
+    }
+
+    /** Returns the length of the start of the file that a player needs before this segment. */
+    public int getHeaderBytes() {
+        return container.getHeaderBytes();
+    }
+
     public Segment withDiscontinuity() {
-        return new Segment(path, fileId, format, headerBytes, startOffset, endOffset, startMillis, endMillis, true);
+        return new Segment(path, fileId, container, startOffset, endOffset, startMillis, endMillis, true);
     }
 }

@@ -62,8 +62,7 @@ final class Segments {
             segments.add(new Segment(
                     file.getPath(),
                     file.getFileId(),
-                    container.getFormat(),
-                    headerBytes,
+                    container,
                     startOffset,
                     end.offset(),
                     start.timeMillis(),

@@ -53,7 +53,7 @@ final class StartSearch {
                 true);
         if (segments.isEmpty()
                 || segments.getFirst().fileId() != input.getFileId()
-                || segments.getFirst().format() != ContainerFormat.FRAGMENTED_MP4) {
+                || segments.getFirst().getFormat() != ContainerFormat.FRAGMENTED_MP4) {
             return Optional.empty();
         }
         long length = input.resolveLength();

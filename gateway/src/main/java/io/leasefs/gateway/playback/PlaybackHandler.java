@@ -64,7 +64,7 @@ public final class PlaybackHandler {
                 startResponse(exchange, "clip", "from", "to");
                 sendClip(exchange, footage, path, parseRange(exchange).clampTo(limit));
             } else if (exchange.hasParameter("playlist")) {
-                startResponse(exchange, "playlist", "from", "to", "window");
+                startResponse(exchange, "playlist", "from", "to", "window", PlaylistSender.DECODER_RESET);
                 playlists.sendPlaylist(exchange, footage, path, parseRange(exchange), limit);
             } else if (limit.equals(TimeRange.ALL)) {
                 return false;

@@ -1,5 +1,8 @@
 package io.leasefs.gateway.playback;
 
+import io.leasefs.media.splice.Container;
+import io.leasefs.media.scan.ContainerFormat;
+import io.leasefs.client.playback.UnplayableFootageException;
 import io.leasefs.client.playback.Segment;
 import io.leasefs.client.playback.TimeRange;
 import java.io.IOException;
@@ -43,6 +46,42 @@ record Playlist(List<Segment> segments, long firstSequence, long droppedDisconti
                                 .count());
     }
 
+    /**
+     * Refuses footage whose later part a player would not decode.
+     *
+     * @param canPlayerReset whether the player resets its decoders for each header of fragmented MP4, as those of browsers do
+     */
+    void checkFormats(boolean canPlayerReset) throws UnplayableFootageException {
+        Container first = segments.getFirst().container();
+        if (first.getFormat() == ContainerFormat.MATROSKA) {
+            throw new UnplayableFootageException("an HLS playlist needs MPEG-TS or fragmented MP4; use ?clip for Matroska");
+        }
+        Container previous = first;
+        for (Segment segment : segments) {
+            Container container = segment.container();
+            if (container.equals(previous)) {
+                continue;
+            }
+            previous = container;
+            String conflict = first.describeConflict(container);
+            if (conflict == null && !canPlayerReset && first.hasOtherParameterSets(container)) {
+                throw createRefusal(
+                        segment,
+                        "the resolution or another parameter of the video changes",
+                        ", use ?clip, or add &decoder-reset for a player that supports that, such as hls.js");
+            }
+            if (conflict != null) {
+                throw createRefusal(segment, conflict, "");
+            }
+        }
+    }
+
+    private static UnplayableFootageException createRefusal(Segment segment, String conflict, String alternatives) {
+        return new UnplayableFootageException(
+                "%s at %s, in %s, so a player would stop there; request each part by itself%s"
+                        .formatted(conflict, TimeRange.formatTime(Instant.ofEpochMilli(segment.startMillis())), segment.path(), alternatives));
+    }
+
     /** {@code uriFormatter} gives the URI of a file's path. */
     void writeTo(Writer text, UnaryOperator<String> uriFormatter, boolean isLive, boolean isEnded) throws IOException {
         long maxMillis = segments.stream()
@@ -65,8 +104,8 @@ record Playlist(List<Segment> segments, long firstSequence, long droppedDisconti
             if (segment.fileId() != fileId) {
                 fileId = segment.fileId();
                 uri = uriFormatter.apply(segment.path());
-                if (segment.headerBytes() > 0) {
-                    text.write("#EXT-X-MAP:URI=\"" + uri + "\",BYTERANGE=\"" + segment.headerBytes() + "@0\"\n");
+                if (segment.getHeaderBytes() > 0) {
+                    text.write("#EXT-X-MAP:URI=\"" + uri + "\",BYTERANGE=\"" + segment.getHeaderBytes() + "@0\"\n");
                 }
             }
             text.write("#EXT-X-PROGRAM-DATE-TIME:" + TimeRange.formatTime(Instant.ofEpochMilli(segment.startMillis()))
@@ -81,7 +120,7 @@ record Playlist(List<Segment> segments, long firstSequence, long droppedDisconti
         }
     }
 
-    /** A takeover can have replaced {@code last} with a segment of another file. Then the times decide. */
+    /** A takeover can have replaced {@code last} with a segment of another file. Then the times decide, which differ slightly between two recorders. */
     private static List<Segment> selectNewSegments(Segment last, List<Segment> recentSegments) {
         for (int index = recentSegments.size() - 1; index >= 0; index--) {
             Segment segment = recentSegments.get(index);
@@ -92,7 +131,7 @@ record Playlist(List<Segment> segments, long firstSequence, long droppedDisconti
             }
         }
         var newSegments = new ArrayList<>(recentSegments.stream()
-                .dropWhile(segment -> segment.endMillis() <= last.endMillis())
+                .dropWhile(segment -> (segment.startMillis() + segment.endMillis()) / 2 <= last.endMillis())
                 .toList());
         if (!newSegments.isEmpty()) {
             newSegments.set(0, newSegments.getFirst().withDiscontinuity());

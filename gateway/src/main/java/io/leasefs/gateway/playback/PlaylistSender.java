@@ -31,6 +31,9 @@ import org.eclipse.jetty.http.HttpStatus;
  * sent, so that a reload reads only the newest indexes, and footage that arrives late renumbers nothing.
  */
 final class PlaylistSender {
+    /** With this parameter, a player states that it resets its decoders for each header. */
+    static final String DECODER_RESET = "decoder-reset";
+
     private static final Duration DEFAULT_WINDOW = Duration.ofSeconds(30);
     private static final Duration MAX_WINDOW = Duration.ofHours(24);
 
@@ -74,7 +77,7 @@ final class PlaylistSender {
                     "Location",
                     getRelativeUrl(exchange) + "?playlist&from=" + TimeRange.formatTime(start)
                             + (range.hasEnd() ? "&to=" + TimeRange.formatTime(range.end()) : "") + "&window="
-                            + Units.formatDuration(window));
+                            + Units.formatDuration(window) + (parameters.containsKey(DECODER_RESET) ? "&" + DECODER_RESET : ""));
             exchange.sendEmptyResponse(HttpStatus.MOVED_PERMANENTLY_301);
             return;
         }
@@ -85,12 +88,7 @@ final class PlaylistSender {
         if (playlist.segments().isEmpty()) {
             throw footage.createNoFootage(range);
         }
-        ContainerFormat format = playlist.segments().getFirst().format();
-        if (format == ContainerFormat.MATROSKA
-                || playlist.segments().stream().anyMatch(segment -> segment.format() != format)) {
-            throw new UnplayableFootageException(
-                    "an HLS playlist needs only MPEG-TS or only fragmented MP4; use ?clip, or a range with one container");
-        }
+        playlist.checkFormats(parameters.containsKey(DECODER_RESET));
         String baseUrl = getRelativeUrl(exchange).replaceFirst("/$", "");
         exchange.sendOutput(Playlist.CONTENT_TYPE, output -> {
             var text = new OutputStreamWriter(new BufferedOutputStream(output, 64 << 10), UTF_8);

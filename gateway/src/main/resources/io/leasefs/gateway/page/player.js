@@ -195,7 +195,7 @@ function loadPlaylist(from, to) {
     return;
   }
   playlistEnd = to;
-  const url = createUrl("playlist", from, to);
+  const url = createUrl("playlist&decoder-reset", from, to);
   // After a stall, live playback runs faster, or skips ahead. A growing playlist from a past time must do neither.
   const liveOptions = from === null ? { maxLiveSyncPlaybackRate: 1.5, liveMaxLatencyDurationCount: 4 } : {};
   const hls = new Hls({ autoStartLoad: false, liveSyncDurationCount: 1.5, backBufferLength: 120, ...liveOptions });

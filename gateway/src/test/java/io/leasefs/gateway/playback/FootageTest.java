@@ -1,5 +1,7 @@
 package io.leasefs.gateway.playback;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.leasefs.gateway.playback.TestFeed.createRange;
 import static io.leasefs.gateway.playback.TestFeed.getSeconds;
 import static io.leasefs.gateway.playback.TestFeed.getTime;
@@ -184,8 +186,81 @@ class FootageTest {
         assertThat(decodeClip(1, 7)).isEqualTo(source.frames().subList(25, 175));
     }
 
+    @ParameterizedTest
+    @CsvSource({"TS, -1.7", "TS, 0.4", "TS, 2.4", "MP4, -1.7", "MP4, 1.3", "MKV, -0.6", "MKV, 2.4"})
+    void joinsRecordersAtSameFrameWhateverTheirTimes(Format format, double skewSeconds) throws Exception {
+        Source source = feed.encodeSource(format, 9, " -bf 0");
+        Upload primary = feed.startUpload(source);
+        primary.writeSeconds(0, 5, 0);
+        client.recoverLease(primary.filePath);
+        feed.recordFile(feed.remuxSource(source, 3), 3 + skewSeconds);
+
+        assertThat(decodeClip(0, 20)).isEqualTo(source.frames());
+        try (Clip clip = feed.footage.openClip(createRange(0, 7))) {
+            assertThat(clip.getGaps()).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {-0.13, 0.05, 0.29})
+    void joinsStreamsOfOnlyKeyFramesBetweenTheirMarks(double skewSeconds) throws Exception {
+        Source source = feed.encodeSource(Format.TS, 5, " -g 1");
+        Upload primary = feed.startUpload(source);
+        primary.writeSeconds(0, 3, 0);
+        client.recoverLease(primary.filePath);
+        feed.recordFile(feed.remuxSource(source, 1), 1 + skewSeconds);
+
+        assertThat(decodeClip(0, 20)).isEqualTo(source.frames());
+    }
+
     @Test
-    void losesNoFrameAtKeyFramesInsideFragments() throws Exception {
+    void keepsFramesThatArrivedLateWhileAnotherRecorderHadLaterOnes() throws Exception {
+        Source source = feed.encodeSource(Format.TS, 12, " -bf 0");
+        Upload primary = feed.startUpload(source);
+        primary.writeSeconds(0, 2, 0);
+        primary.writeSeconds(2, 7, 6.5);
+        primary.writer.closeAtEnd();
+        feed.recordFile(feed.remuxSource(source, 6), 6);
+
+        assertThat(decodeClip(0, 20)).isEqualTo(source.frames());
+    }
+
+    @Test
+    void keepsBothRunsOfRestartWithStillPicture() throws Exception {
+        Source source = feed.encodeSource(Format.TS, 3, " -vf drawbox=t=fill -qp 30");
+        feed.recordFile(source, 0);
+        feed.recordFile(source, 3);
+
+        assertThat(decodeClip(0, 20)).hasSize(150);
+    }
+
+    @Test
+    void joinsOtherEncodingsOfOneCameraByTime() throws Exception {
+        Source first = feed.encodeSource(Format.TS, 8, "");
+        Source second = feed.encodeSource(Format.TS, 8, " -crf 30");
+        feed.recordFile(first, 0);
+        feed.recordFile(second, 1.03);
+
+        assertThat(decodeClip(0, 20))
+                .containsExactlyElementsOf(Iterables.concat(first.frames().subList(0, 175), second.frames().subList(150, 200)));
+    }
+
+    @Test
+    void refusesParentOfTwoCameras() throws Exception {
+        Source source = feed.encodeSource(Format.TS, 8, "");
+        feed.recordFile(source, 0);
+        feed.recordFile(source, 20);
+        feed.recordFile(source, 0.5);
+        assertThat(feed.footage.getTimeline(TimeRange.ALL).spans()).hasSize(2);
+
+        feed.recordFile(feed.encodeSource(Format.TS, 8, " -vf vflip"), 21);
+
+        assertThatThrownBy(() -> feed.footage.getTimeline(TimeRange.ALL))
+                .hasMessageContainingAll("several feeds", "day 0/1.ts", "day 1/3.ts");
+    }
+
+    @Test
+    void joinsAtKeyFrameInsideFragment() throws Exception {
         Source fragmented = feed.divideSource(
                 Format.MP4,
                 9,
@@ -200,8 +275,7 @@ class FootageTest {
         feed.recordFile(fragmented, 0.03);
 
         assertThat(decodeClip(3.1, 8))
-                .startsWith(fragmented.frames().get(40))
-                .containsAll(fragmented.frames().subList(40, 200));
+                .isEqualTo(fragmented.frames().subList(40, 200));
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.leasefs.gateway.playback;
 
+import static io.leasefs.gateway.playback.TestFeed.getTime;
 import static io.leasefs.gateway.GatewayClient.getHeader;
 import static io.leasefs.gateway.playback.TestFeed.createRange;
 import static io.leasefs.gateway.playback.TestFeed.getSeconds;
@@ -146,6 +147,30 @@ class PlaybackHttpTest extends EmbeddedGatewayTestCase {
                                 .body(),
                         UTF_8))
                 .isEqualTo(playlist);
+    }
+
+    @Test
+    void refusesPlaylistAcrossChangeOfCodec() throws Exception {
+        feed.recordFile(feed.encodeSource(Format.TS, 2, ""), 0);
+        feed.recordFile(feed.encodeSource(Format.TS, 2, " -s 160x120"), 5);
+        feed.recordFile(feed.encodeSource(Format.TS, 2, " -c:v mpeg2video -sc_threshold 1e9"), 10);
+        String target = "/files" + feed.path + "?playlist&decoder-reset&from=" + getTime(0) + "&to=";
+
+        assertThat(sendRequest(target + getTime(9), "").statusCode()).isEqualTo(200);
+        assertThat(sendRequest(target + getTime(20), "").statusCode()).isEqualTo(415);
+        assertThat(readText(target + getTime(20))).contains("the video changes", "at 2026-03-01T12:00:10.000Z");
+    }
+
+    @Test
+    void listsMp4AcrossChangeOfResolutionOnlyForPlayerThatResetsItsDecoder() throws Exception {
+        feed.recordFile(feed.encodeSource(Format.MP4, 2, ""), 0);
+        feed.recordFile(feed.encodeSource(Format.MP4, 2, ""), 5);
+        feed.recordFile(feed.encodeSource(Format.MP4, 2, " -s 160x120"), 10);
+        String target = "/files" + feed.path + "?playlist&from=" + getTime(0) + "&to=";
+
+        assertThat(sendRequest(target + getTime(9), "").statusCode()).isEqualTo(200);
+        assertThat(readText(target + getTime(20))).contains("the resolution", "at 2026-03-01T12:00:10.000Z");
+        assertThat(readText(target + getTime(20) + "&decoder-reset")).contains("#EXT-X-ENDLIST");
     }
 
     @Test

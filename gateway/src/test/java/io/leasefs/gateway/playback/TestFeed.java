@@ -79,6 +79,15 @@ public final class TestFeed {
                 Clips.encodeClip(seconds, Clips.H264_AND_AAC + " -sc_threshold 0" + options + format.options));
     }
 
+    /** Returns a source without B-frames from {@code firstSecond} on, as the muxer of another receiver writes it. */
+    Source remuxSource(Source source, int firstSecond) throws Exception {
+        Path file = Files.write(directory.resolve("source"), source.bytes);
+        return divideSource(
+                source.format,
+                source.frames.size() / 25 - firstSecond,
+                Clips.runFfmpeg("-i %s -c copy -bsf:v noise=amount=0:drop=lt(n\\,%d) -bsf:a noise=amount=0:drop=lt(pts*tb\\,%d)%s -".formatted(file, 25 * firstSecond, firstSecond, source.format.options)));
+    }
+
     Source divideSource(Format format, int seconds, byte[] bytes) throws Exception {
         List<Integer> offsets = new ArrayList<>(
                 switch (format) {
@@ -98,7 +107,7 @@ public final class TestFeed {
         List<byte[]> units = IntStream.range(1, offsets.size())
                 .mapToObj(index -> Arrays.copyOfRange(bytes, offsets.get(index - 1), offsets.get(index)))
                 .toList();
-        assertThat(units).hasSize(format == Format.TS ? 25 * seconds : seconds);
+        assertThat(units.size()).isEqualTo(format == Format.TS ? 25 * seconds : seconds);
         return new Source(format, bytes, units, decodeFrames(bytes));
     }
 

@@ -43,7 +43,8 @@ final class FfmpegCommand {
         addArguments(arguments, options.omitsAudio() ? "-map 0:v" : "-map 0:v? -map 0:a?");
         // An audio stream that sends nothing would otherwise delay the video by 10 s.
         addArguments(arguments, "-c copy -max_interleave_delta 500000");
-        addArguments(arguments, options.container() == IngestContainer.MATROSKA ? "-f matroska" : "-f mpegts");
+        // The child holds a cluster until it is complete, by default for up to 1 s.
+        addArguments(arguments, options.container() == IngestContainer.MATROSKA ? "-f matroska -cluster_time_limit 100" : "-f mpegts");
         arguments.add("pipe:1");
         return arguments;
     }

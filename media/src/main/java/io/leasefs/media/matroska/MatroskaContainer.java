@@ -1,5 +1,6 @@
 package io.leasefs.media.matroska;
 
+import io.leasefs.media.splice.FrameDigest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -132,6 +133,39 @@ public final class MatroskaContainer implements Container {
             }
         }
         return timestamps;
+    }
+
+    @Override
+    public List<FrameDigest> listFrameDigests(ByteBuffer bytes, long offset) {
+        return digestKeyFrames(bytes, videoTrackNumber);
+    }
+
+    /** Digests the key frames of one track that are simple blocks. {@code bytes} start at an element. */
+    public static List<FrameDigest> digestKeyFrames(ByteBuffer bytes, long trackNumber) {
+        var digests = new ArrayList<FrameDigest>();
+        int index = 0;
+        for (Element element; (element = Element.parseHeader(bytes, index)) != null && element.id() != 0; ) {
+            int bodyIndex = index + element.headerBytes();
+            long bodyBytes = element.id() == Element.SEGMENT || element.id() == Element.CLUSTER ? 0 : element.bodyBytes();
+            if (bodyBytes < 0) {
+                break;
+            }
+            ByteBuffer body = bytes.slice(bodyIndex, (int) Math.min(bodyBytes, bytes.limit() - bodyIndex));
+            if (element.id() == Element.SIMPLE_BLOCK
+                    && MatroskaParser.hasBlockHeader(body)
+                    && Element.readVarint(body, 0) == trackNumber
+                    && MatroskaParser.hasKeyFrameFlag(body)) {
+                int frameIndex = Element.getVarintBytes(body, 0) + MatroskaParser.BLOCK_FIELD_BYTES;
+                digests.add(FrameDigest.digestPayload(index, body, frameIndex, bodyBytes - frameIndex));
+            }
+            index = bodyIndex + body.limit();
+        }
+        return digests;
+    }
+
+    @Override
+    public boolean hasOtherParameterSets(Container next) {
+        return formats.hasOtherParameterSets(((MatroskaContainer) next).formats);
     }
 
     @Override

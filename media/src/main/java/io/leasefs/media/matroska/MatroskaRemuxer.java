@@ -39,7 +39,7 @@ final class MatroskaRemuxer implements Remuxer {
     public void copyFrames(Container container, InputStream input, long offset, boolean isContinuation)
             throws IOException {
         current = (MatroskaContainer) container;
-        repeatsParameterSets |= first.formats.hasOtherParameterSets(current.formats);
+        repeatsParameterSets |= first.hasOtherParameterSets(current);
         if (!isContinuation) {
             shift.interruptTracks();
             isAwaitingKeyFrame = current.videoTrackNumber != 0;

@@ -1,5 +1,7 @@
 package io.leasefs.media.mp4;
 
+import io.leasefs.media.splice.FrameDigest;
+import java.util.function.BiConsumer;
 import io.leasefs.media.codec.ParameterSets;
 import io.leasefs.media.scan.ContainerFormat;
 import io.leasefs.media.splice.Container;
@@ -74,8 +76,29 @@ public final class Mp4Container implements Container {
 
     @Override
     public List<Timestamp> listTimestamps(ByteBuffer bytes) {
+        long timescale = movie.tracks().get(0).timescale();
         var timestamps = new ArrayList<Timestamp>();
-        Mp4Track primary = movie.tracks().get(0);
+        findFragments(bytes, -1, (index, track) -> timestamps.add(new Timestamp(index, (long) (track.getStartTime() * 1000.0 / timescale))));
+        return timestamps;
+    }
+
+    /** Digests the first frame of each fragment, which may precede its key frame. */
+    @Override
+    public List<FrameDigest> listFrameDigests(ByteBuffer bytes, long offset) {
+        var digests = new ArrayList<FrameDigest>();
+        findFragments(bytes, offset, (index, track) -> track.listSamples().stream()
+                .limit(track.getTrack().codec().isVideo() ? 1 : 0)
+                .forEach(sample -> digests.add(FrameDigest.digestPayload(index, bytes, index + sample.offset(), sample.size()))));
+        return digests;
+    }
+
+    @Override
+    public boolean hasOtherParameterSets(Container next) {
+        return formats.hasOtherParameterSets(((Mp4Container) next).formats);
+    }
+
+    /** Passes the index of each {@code moof} box with its parts of the primary track. {@code offset} is that of {@code bytes}, or -1. */
+    private void findFragments(ByteBuffer bytes, long offset, BiConsumer<Integer, TrackFragment> consumer) {
         for (int index = 0; index + 2 * Mp4Box.HEADER_BYTES <= bytes.limit(); index++) {
             if (bytes.getInt(index + 4) != MOOF || bytes.getInt(index + 12) != MFHD) {
                 continue;
@@ -83,17 +106,15 @@ public final class Mp4Container implements Container {
             int boxBytes = bytes.getInt(index);
             try {
                 if (boxBytes >= 2 * Mp4Box.HEADER_BYTES && boxBytes <= bytes.limit() - index) {
-                    for (TrackFragment track : new Mp4Fragment(new Mp4Box(bytes.slice(index, boxBytes)), -1, movie)
-                            .findTracks(primary.id())) {
-                        timestamps.add(
-                                new Timestamp(index, (long) (track.getStartTime() * 1000.0 / primary.timescale())));
+                    var fragment = new Mp4Fragment(new Mp4Box(bytes.slice(index, boxBytes)), offset < 0 ? -1 : offset + index, movie);
+                    for (TrackFragment track : fragment.findTracks(movie.tracks().get(0).id())) {
+                        consumer.accept(index, track);
                     }
                 }
             } catch (MalformedMp4Exception error) {
                 // The signature was part of a frame.
             }
         }
-        return timestamps;
     }
 
     @Override

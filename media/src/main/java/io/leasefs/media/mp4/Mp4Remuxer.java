@@ -49,7 +49,7 @@ final class Mp4Remuxer implements Remuxer {
     public void copyFrames(Container container, InputStream input, long offset, boolean isContinuation)
             throws IOException {
         current = (Mp4Container) container;
-        repeatsParameterSets |= first.formats.hasOtherParameterSets(current.formats);
+        repeatsParameterSets |= first.hasOtherParameterSets(current);
         if (!isContinuation) {
             shift.interruptTracks();
             isAwaitingKeyFrame = true;

@@ -1,5 +1,8 @@
 package io.leasefs.media.mpegts;
 
+import io.leasefs.media.splice.FrameDigest;
+import static io.leasefs.media.mpegts.ElementaryStream.PES_HEADER_BYTES;
+import static io.leasefs.media.mpegts.ElementaryStream.VIDEO_STREAM_ID;
 import com.google.protobuf.ByteString;
 import io.leasefs.media.parser.Match;
 import io.leasefs.media.scan.ContainerFormat;
@@ -19,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class TransportStreamContainer implements Container {
     static final int TICKS_PER_MILLI = 90;
     private static final long WRAP_MILLIS = (1L << 33) / TICKS_PER_MILLI;
+    private static final int STREAM_ID_INDEX = 3;
 
     final PacketLayout layout;
 
@@ -81,6 +85,46 @@ public final class TransportStreamContainer implements Container {
             }
         }
         return timestamps;
+    }
+
+    @Override
+    public List<FrameDigest> listFrameDigests(ByteBuffer bytes, long offset) {
+        return digestFrames(bytes, layout);
+    }
+
+    /** Digests all frames of the first video stream. A PES packet without a timestamp starts none. */
+    public static List<FrameDigest> digestFrames(ByteBuffer bytes, PacketLayout layout) {
+        var digests = new ArrayList<FrameDigest>();
+        FrameDigest.Builder frame = null;
+        int videoPid = -1;
+        for (int index = 0; index + layout.totalBytes <= bytes.limit(); index += layout.totalBytes) {
+            var packet = new TransportPacket(bytes, index + layout.prefixBytes);
+            if (!packet.isWellFormed() || (frame != null && packet.getPid() != videoPid)) {
+                continue;
+            }
+            ByteBuffer payload = packet.getPayload();
+            int headerBytes = 0;
+            if (packet.getPresentationTime() >= 0 && (payload.get(STREAM_ID_INDEX) & 0xF0) == VIDEO_STREAM_ID) {
+                if (frame != null) {
+                    digests.add(frame.build(true));
+                }
+                frame = new FrameDigest.Builder(index);
+                videoPid = packet.getPid();
+                headerBytes = PES_HEADER_BYTES + Byte.toUnsignedInt(payload.get(PES_HEADER_BYTES - 1));
+            }
+            if (frame != null) {
+                frame.addPayload(payload, headerBytes, payload.limit() - headerBytes);
+            }
+        }
+        if (frame != null) {
+            digests.add(frame.build(false));
+        }
+        return digests;
+    }
+
+    @Override
+    public boolean hasOtherParameterSets(Container next) {
+        return false;
     }
 
     @Override

@@ -20,6 +20,13 @@ public interface Container {
     /** Returns the timestamps in {@code bytes}, which can start at any offset of the file. */
     List<Timestamp> listTimestamps(ByteBuffer bytes);
 
+    /**
+     * Returns the video frames of {@code bytes} before which a range can end, which include the key frames with a mark.
+     *
+     * @param offset that of a key frame's mark, at which {@code bytes} start
+     */
+    List<FrameDigest> listFrameDigests(ByteBuffer bytes, long offset);
+
     /** Returns the time from one timestamp to a later one. */
     default long subtractTimestamps(long timeMillis, long earlierMillis) {
         return timeMillis - earlierMillis;
@@ -28,6 +35,14 @@ public interface Container {
     /** Returns why the frames of {@code next} cannot follow this header in one file, or null. Both have the same format. */
     @Nullable
     String findConflict(Container next);
+
+    /** Like {@link #findConflict}, for any format. */
+    default @Nullable String describeConflict(Container next) {
+        return next.getFormat() == getFormat() ? findConflict(next) : "the container changes";
+    }
+
+    /** Returns whether the frames of {@code next} need parameter sets that only its header has. Both have the same format. */
+    boolean hasOtherParameterSets(Container next);
 
     /** Starts a stream with this header. */
     Remuxer createRemuxer(OutputStream output) throws IOException;

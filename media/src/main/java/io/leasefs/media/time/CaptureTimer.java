@@ -1,8 +1,10 @@
 package io.leasefs.media.time;
 
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.function.LongBinaryOperator;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -19,11 +21,14 @@ public final class CaptureTimer {
     /** A longer interval between two frames is a gap. The clock steps if it goes back by more. */
     public static final long MAX_PAUSE_MILLIS = 2000;
 
-    /** Dense key frames, as in MJPEG, get one mark per multiple of this time, so that two receivers mark the same ones. */
-    private static final long MIN_KEY_FRAME_DISTANCE_MILLIS = 400;
+    /** Dense key frames, as in MJPEG, get one mark per multiple of this time, and per 1 MiB. */
+    public static final long MIN_KEY_FRAME_DISTANCE_MILLIS = 400;
 
-    private static final long MIN_KEY_FRAME_DISTANCE_BYTES = 1 << 20;
+    public static final long MIN_KEY_FRAME_DISTANCE_BYTES = 1 << 20;
     private static final int MAX_RECENT_COUNT = 256;
+
+    /** After a stall of the receiver, a delay that is constant for this long is a pause of the source. */
+    private static final long BACKLOG_WINDOW_MILLIS = 1500;
 
     /** Program tables of at most this size can lie between the end of a file and the frame after it. */
     public static final int MAX_TABLE_BYTES = 4 << 10;
@@ -33,11 +38,12 @@ public final class CaptureTimer {
 
     private record OffsetTime(long offset, long timeMillis) {}
 
+    private record FrameTimes(long offset, long startMillis, long endMillis) {}
+
     private final NavigableMap<Long, TimeMark> marksByOffset = new TreeMap<>();
     private final Deque<OffsetTime> arrivals = new ArrayDeque<>();
 
-    /** The start offsets and end times of the last frames. */
-    private final Deque<OffsetTime> frames = new ArrayDeque<>();
+    private final List<FrameTimes> recentFrames = new ArrayList<>();
 
     private @Nullable TimeMark lastKeyMark;
     private @Nullable TimeMark lastEndMark;
@@ -48,6 +54,9 @@ public final class CaptureTimer {
     private @Nullable Backlog backlog;
 
     private long stallOffset = Long.MAX_VALUE;
+
+    /** The time of the first frame according to an earlier scan, or 0. */
+    private long resumedMillis;
 
     /** A writer has taken the marks below this offset, so they can no longer change. */
     private long usedEndOffset;
@@ -60,6 +69,7 @@ public final class CaptureTimer {
     private long frameOffset = -1;
     private long frameStartMillis;
     private long frameEndMillis;
+    private long frameDurationMillis;
     private long lastArrivalMillis;
     private boolean isInterrupted = true;
     private boolean followsPause;
@@ -75,8 +85,16 @@ public final class CaptureTimer {
     /** Precedes the scan of the bytes from {@code offset} on. Frames before the first arrival get no marks. */
     public void addArrival(long offset, long timeMillis) {
         if (arrivals.isEmpty() || arrivals.getLast().timeMillis != timeMillis) {
-            addRecent(arrivals, new OffsetTime(offset, timeMillis));
+            if (arrivals.size() == MAX_RECENT_COUNT) {
+                arrivals.removeFirst();
+            }
+            arrivals.addLast(new OffsetTime(offset, timeMillis));
         }
+    }
+
+    /** The scan starts at a frame for which an earlier one has returned {@code timeMillis} from {@link #findFrameTime}. */
+    public void resumeAtTime(long timeMillis) {
+        resumedMillis = timeMillis;
     }
 
     /** The first frame's mark will include the header at {@code offset}. */
@@ -95,6 +113,8 @@ public final class CaptureTimer {
         }
         isInterrupted = true;
         frameOffset = -1;
+        resumedMillis = 0;
+        burst = null;
     }
 
     /** The receiver has not read for a while, so the bytes from {@code offset} on may have waited for it. It precedes their scan. */
@@ -111,11 +131,10 @@ public final class CaptureTimer {
         if (arrivalMillis <= 0) {
             return;
         }
-        long intervalMillis = arrivalMillis - lastArrivalMillis;
-        boolean isClockStep = intervalMillis < -MAX_PAUSE_MILLIS;
-        lastArrivalMillis = isClockStep ? arrivalMillis : Math.max(lastArrivalMillis, arrivalMillis);
+        boolean isClockStep = arrivalMillis - lastArrivalMillis < -MAX_PAUSE_MILLIS;
         boolean isOtherStream = isInterrupted || isClockStep || frame.continuity() == Continuity.JUMP;
-        updateBacklog(frame, intervalMillis, isOtherStream);
+        updateBacklog(frame, isOtherStream);
+        lastArrivalMillis = isClockStep ? arrivalMillis : Math.max(lastArrivalMillis, arrivalMillis);
         long endMillis =
                 backlog == null ? arrivalMillis : Math.min(arrivalMillis, frameEndMillis + frame.durationMillis());
         earliestMillis = isClockStep ? 1 : Math.max(1, frameEndMillis);
@@ -131,7 +150,9 @@ public final class CaptureTimer {
             isClockStepPending |= isClockStep;
             isKeyMarkRequired = true;
             marksByOffset.put(frameOffset, new TimeMark(frameOffset, startMillis, false, true, isClockStep, false));
-            burst = isOtherStream ? new InitialBurst(frame, frameOffset, startMillis, earliestMillis) : null;
+            burst = isOtherStream && backlog == null
+                    ? new InitialBurst(frame, frameOffset, startMillis, arrivalMillis, earliestMillis)
+                    : null;
         } else if (frame.isBuffered()) {
             startMillis = frameEndMillis;
         }
@@ -140,10 +161,14 @@ public final class CaptureTimer {
         frameEndMillis = followsPause
                 ? startMillis + (frame.continuity() == Continuity.INNER_PAUSE ? frame.durationMillis() : 0)
                 : Math.max(startMillis, endMillis);
-        if (!isBreak) {
-            updateBurst(frame, arrivalMillis, intervalMillis);
+        frameDurationMillis = frame.durationMillis();
+        if (recentFrames.size() == 2 * MAX_RECENT_COUNT) {
+            recentFrames.subList(0, MAX_RECENT_COUNT).clear();
         }
-        addRecent(frames, new OffsetTime(frameOffset, frameEndMillis));
+        recentFrames.add(new FrameTimes(frameOffset, frameStartMillis, frameEndMillis));
+        if (!isBreak) {
+            updateBurst(frame, arrivalMillis);
+        }
         keyFragmentCount = hasKeyFrame ? keyFragmentCount : 0;
         isFragment = frame.isBuffered();
         hasKeyFrame = false;
@@ -151,10 +176,16 @@ public final class CaptureTimer {
         containerOffset = -1;
     }
 
-    /** The last buffered frame has ended, and only now is its duration known. That dates it if it has no predecessor. */
+    /** The last buffered frame has ended, and only now is its duration known. That dates it in a backlog, or without a predecessor. */
     public void correctDuration(long durationMillis) {
         TimeMark mark = marksByOffset.get(frameOffset);
-        if (mark != null && mark.isDiscontinuity() && frameOffset >= usedEndOffset) {
+        frameDurationMillis = durationMillis;
+        if (frameOffset < 0) {
+            return;
+        }
+        if (backlog != null) {
+            frameEndMillis = Math.max(frameStartMillis, Math.min(lastArrivalMillis, frameStartMillis + durationMillis));
+        } else if (mark != null && mark.isDiscontinuity() && frameOffset >= usedEndOffset) {
             frameStartMillis = Math.max(earliestMillis, frameEndMillis - durationMillis);
             marksByOffset.put(frameOffset, mark.withTime(frameStartMillis));
             lastKeyMark = mark.isKeyFrame() ? mark.withTime(frameStartMillis) : lastKeyMark;
@@ -163,9 +194,11 @@ public final class CaptureTimer {
                         new PrimaryFrame(frameOffset, 0, durationMillis, true, Continuity.JUMP),
                         frameOffset,
                         frameStartMillis,
+                        lastArrivalMillis,
                         earliestMillis);
             }
         }
+        recentFrames.set(recentFrames.size() - 1, new FrameTimes(frameOffset, frameStartMillis, frameEndMillis));
     }
 
     /** The last frame or fragment has a key frame, {@code leadMillis} after its start. A repeated call has no effect. */
@@ -201,6 +234,25 @@ public final class CaptureTimer {
     public List<TimeMark> listMarks(long startOffset, long endOffset) {
         usedEndOffset = Math.max(usedEndOffset, endOffset);
         return List.copyOf(marksByOffset.subMap(startOffset, endOffset).values());
+    }
+
+    /** Returns the time of the frame, fragment or cluster that starts at the entry point {@code offset}, or 0 if it is unknown. */
+    public long findFrameTime(long offset) {
+        for (FrameTimes frame : Lists.reverse(recentFrames)) {
+            if (frame.offset == offset) {
+                return frame.startMillis;
+            }
+        }
+        TimeMark mark = marksByOffset.get(offset);
+        return mark == null || mark.precedesKeyFrame() ? 0 : mark.timeMillis();
+    }
+
+    /** Returns the arrival time of the stream that starts at about {@code offset} while later frames can still change its marks, or 0. */
+    public long findUnsettledArrival(long offset) {
+        InitialBurst current = burst;
+        return current != null && current.getOffset() >= usedEndOffset && current.getOffset() <= offset + MAX_TABLE_BYTES
+                ? current.getArrivalMillis()
+                : 0;
     }
 
     /** Returns the mark for the first byte of a file that starts at the key frame at {@code offset}. */
@@ -245,10 +297,9 @@ public final class CaptureTimer {
             }
         }
         long timeMillis = previous.getValue().timeMillis();
-        for (Iterator<OffsetTime> iterator = frames.descendingIterator(); iterator.hasNext(); ) {
-            OffsetTime frame = iterator.next();
+        for (FrameTimes frame : Lists.reverse(recentFrames)) {
             if (frame.offset < endOffset) {
-                timeMillis = frame.timeMillis;
+                timeMillis = frame.endMillis;
                 break;
             }
         }
@@ -269,36 +320,78 @@ public final class CaptureTimer {
         }
     }
 
-    private void updateBacklog(PrimaryFrame frame, long intervalMillis, boolean isOtherStream) {
-        if (frame.offset() + frame.tableBytes() >= stallOffset) {
-            stallOffset = Long.MAX_VALUE;
-            backlog = new Backlog();
-        } else if (backlog != null) {
-            backlog.addFrame(frame.durationMillis(), intervalMillis);
-        }
-        if (backlog != null
-                && (backlog.hasEnded()
-                        || isOtherStream
-                        || followsPause
-                        || frame.continuity() == Continuity.INNER_PAUSE)) {
+    /** Judges the previous frame, whose duration is final only now, and decides whether {@code frame} is dated by its timestamp. */
+    private void updateBacklog(PrimaryFrame frame, boolean isOtherStream) {
+        boolean followsStall = frame.offset() + frame.tableBytes() >= stallOffset;
+        stallOffset = followsStall ? Long.MAX_VALUE : stallOffset;
+        Backlog current = backlog;
+        long delayMillis = lastArrivalMillis - frameEndMillis;
+        if (resumedMillis > 0) {
+            frameEndMillis = resumedMillis - (frame.isBuffered() ? 0 : frame.durationMillis());
+            resumedMillis = 0;
+            backlog = new Backlog(BACKLOG_WINDOW_MILLIS);
+        } else if (isOtherStream || followsPause || frame.continuity() == Continuity.INNER_PAUSE) {
             backlog = null;
+        } else if (followsStall) {
+            backlog = new Backlog(BACKLOG_WINDOW_MILLIS);
+        } else if (current != null) {
+            current.addFrame(frameOffset, frameDurationMillis, lastArrivalMillis, delayMillis);
+            if (current.hasEnded() && current.getDelayMillis() > MAX_PAUSE_MILLIS) {
+                insertPause(current.getFirstOffset(), current.getDelayMillis());
+            }
+            backlog = current.hasEnded() || delayMillis <= 0 ? null : current;
+        }
+    }
+
+    /** The frames from {@code offset} on have not waited. Those that no writer has taken move behind the pause of their source. */
+    private void insertPause(long offset, long pauseMillis) {
+        for (FrameTimes first : recentFrames) {
+            if (first.offset >= offset && first.offset > usedEndOffset) {
+                changeTimes(first.offset, (unusedOffset, timeMillis) -> timeMillis + pauseMillis);
+                TimeMark mark = marksByOffset.get(first.offset);
+                marksByOffset.put(
+                        first.offset,
+                        mark == null
+                                ? new TimeMark(first.offset, first.startMillis + pauseMillis, false, true, false, false)
+                                : mark.withDiscontinuity());
+                addEndMark(first.offset);
+                frameEndMillis += pauseMillis;
+                return;
+            }
         }
     }
 
     /** Corrects the marks of the burst once it has ended, unless a writer has taken one of them. */
-    private void updateBurst(PrimaryFrame frame, long arrivalMillis, long intervalMillis) {
+    private void updateBurst(PrimaryFrame frame, long arrivalMillis) {
         InitialBurst current = burst;
         if (current == null || current.getOffset() < usedEndOffset || followsPause) {
             burst = null;
             return;
         }
-        current.addFrame(frame, arrivalMillis, intervalMillis);
+        current.addFrame(frame, arrivalMillis);
         if (current.hasEnded()) {
-            marksByOffset
-                    .tailMap(current.getOffset(), true)
-                    .replaceAll((offset, mark) -> mark.withTime(current.correctTime(offset, mark.timeMillis())));
-            lastKeyMark = lastKeyMark == null ? null : marksByOffset.getOrDefault(lastKeyMark.offset(), lastKeyMark);
+            changeTimes(current.getOffset(), current::correctTime);
             burst = null;
+        }
+    }
+
+    /** {@code function} maps an offset and its time to the new time. A buffered frame ends at the start of the next one. */
+    private void changeTimes(long firstOffset, LongBinaryOperator function) {
+        marksByOffset
+                .tailMap(firstOffset, true)
+                .replaceAll((offset, mark) -> mark.withTime(function.applyAsLong(offset, mark.timeMillis())));
+        lastKeyMark = lastKeyMark == null ? null : marksByOffset.getOrDefault(lastKeyMark.offset(), lastKeyMark);
+        for (int index = 0; index < recentFrames.size(); index++) {
+            FrameTimes frame = recentFrames.get(index);
+            if (frame.offset >= firstOffset) {
+                long nextOffset = index + 1 < recentFrames.size() ? recentFrames.get(index + 1).offset : Long.MAX_VALUE;
+                recentFrames.set(
+                        index,
+                        new FrameTimes(
+                                frame.offset,
+                                function.applyAsLong(frame.offset, frame.startMillis),
+                                function.applyAsLong(isFragment ? nextOffset : frame.offset, frame.endMillis)));
+            }
         }
     }
 
@@ -324,10 +417,4 @@ public final class CaptureTimer {
         return arrival.timeMillis;
     }
 
-    private static void addRecent(Deque<OffsetTime> recent, OffsetTime element) {
-        if (recent.size() == MAX_RECENT_COUNT) {
-            recent.removeFirst();
-        }
-        recent.addLast(element);
-    }
 }

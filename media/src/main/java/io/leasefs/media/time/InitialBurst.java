@@ -8,20 +8,22 @@ final class InitialBurst {
     /** A longer burst is the copy of a file, which keeps its arrival times. */
     private static final long MAX_DURATION_MILLIS = 10_000;
 
-    /** A smaller delay is jitter. */
-    private static final long MIN_DELAY_MILLIS = 200;
+    /** A recorder delays the first flush until it has passed. */
+    private static final long WINDOW_MILLIS = 400;
 
     private static final int MAX_FRAME_COUNT = 2000;
 
     private final NavigableMap<Long, Long> mediaMillisByOffset = new TreeMap<>();
-    private final Backlog backlog = new Backlog();
+    private final Backlog backlog = new Backlog(WINDOW_MILLIS);
     private final long earliestMillis;
     private final long datedStartMillis;
+    private final long arrivalMillis;
     private long mediaMillis;
     private long startMillis;
 
     /** {@code first} was dated {@code startMillis} by its arrival, and cannot precede {@code earliestMillis}. */
-    InitialBurst(PrimaryFrame first, long offset, long startMillis, long earliestMillis) {
+    InitialBurst(PrimaryFrame first, long offset, long startMillis, long arrivalMillis, long earliestMillis) {
+        this.arrivalMillis = arrivalMillis;
         this.earliestMillis = earliestMillis;
         this.datedStartMillis = startMillis;
         this.startMillis = startMillis;
@@ -33,11 +35,15 @@ final class InitialBurst {
         return mediaMillisByOffset.firstKey();
     }
 
-    void addFrame(PrimaryFrame frame, long arrivalMillis, long arrivalIntervalMillis) {
+    long getArrivalMillis() {
+        return arrivalMillis;
+    }
+
+    void addFrame(PrimaryFrame frame, long frameArrivalMillis) {
         mediaMillisByOffset.put(frame.offset(), mediaMillis + (frame.isBuffered() ? 0 : frame.durationMillis()));
         mediaMillis += frame.durationMillis();
-        startMillis = Math.min(startMillis, arrivalMillis - mediaMillis);
-        backlog.addFrame(frame.durationMillis(), arrivalIntervalMillis);
+        startMillis = Math.min(startMillis, frameArrivalMillis - mediaMillis);
+        backlog.addFrame(frame.offset(), frame.durationMillis(), frameArrivalMillis, frameArrivalMillis - mediaMillis);
     }
 
     boolean hasEnded() {
@@ -47,7 +53,7 @@ final class InitialBurst {
     /** Returns the time of the frame at {@code offset}, which was dated {@code timeMillis} by its arrival. */
     long correctTime(long offset, long timeMillis) {
         Long frameMillis = mediaMillisByOffset.get(offset);
-        return frameMillis != null && backlog.hasEnded() && datedStartMillis - startMillis >= MIN_DELAY_MILLIS
+        return frameMillis != null && backlog.hasEnded() && datedStartMillis - startMillis > Backlog.MAX_JITTER_MILLIS
                 ? Math.min(timeMillis, Math.max(earliestMillis, startMillis + frameMillis))
                 : timeMillis;
     }

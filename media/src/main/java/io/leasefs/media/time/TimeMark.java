@@ -19,6 +19,10 @@ public record TimeMark(
         return new TimeMark(offset, newMillis, isKeyFrame, isDiscontinuity, isClockStep, precedesKeyFrame);
     }
 
+    TimeMark withDiscontinuity() {
+        return new TimeMark(offset, timeMillis, isKeyFrame, true, isClockStep, precedesKeyFrame);
+    }
+
     TimeMark(long offset, long timeMillis, boolean precedesKeyFrame) {
         this(offset, timeMillis, false, false, false, precedesKeyFrame);
     }

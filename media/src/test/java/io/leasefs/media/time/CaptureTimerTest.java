@@ -1,8 +1,9 @@
 package io.leasefs.media.time;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leasefs.testkit.ExpectedFailure;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -46,14 +47,47 @@ class CaptureTimerTest {
         assertThat(countDiscontinuities()).isEqualTo(1);
     }
 
-    @Test
-    @ExpectedFailure("a delay inside a backlog ends it, so its later frames get their arrival times")
-    void datesBacklogWithDelayInsideItByItsTimestamps() {
+    @ParameterizedTest
+    @ValueSource(ints = {100, 300, 600, 1900})
+    void datesBacklogWithDelayInsideItByItsTimestamps(int delayMillis) {
         addFrames(0, 30, index -> 40 * index);
         timer.addReceiverStall(3000);
-        addFrames(30, 200, index -> Math.max(index < 35 ? 6000 : 6300, 40 * index));
+        addFrames(30, 200, index -> Math.max(index < 35 ? 6000 : 6000 + delayMillis, 40 * index));
 
         assertThat(listKeyFrameTimes()).containsExactly(0L, 1000L, 2000L, 3000L, 4000L, 5000L, 6000L, 7000L);
+        assertThat(countDiscontinuities()).isEqualTo(1);
+    }
+
+    @Test
+    void datesBacklogOfSenderThatCatchesUpSlowlyByItsTimestamps() {
+        addFrames(0, 30, index -> 40 * index);
+        timer.addReceiverStall(3000);
+        addFrames(30, 200, index -> 6000 + 33 * (index - 30) / 100 * 100);
+
+        assertThat(listKeyFrameTimes()).containsExactly(0L, 1000L, 2000L, 3000L, 4000L, 5000L, 6000L, 7000L);
+    }
+
+    @Test
+    void continuesBacklogInLaterScan() {
+        timer.resumeAtTime(START_MILLIS + 2000);
+        addFrames(50, 200, index -> Math.max(6000, 40 * index));
+
+        assertThat(listKeyFrameTimes()).containsExactly(2000L, 3000L, 4000L, 5000L, 6000L, 7000L);
+        assertThat(timer.findFrameTime(7500)).isEqualTo(START_MILLIS + 3000);
+    }
+
+    @Test
+    void endsFlushInsideCorrectedBurstBeforeNextMark() {
+        addFrames(0, 150, index -> Math.max(3000, 40 * index));
+
+        assertThat(timer.findEndMark(1000)).extracting(TimeMark::timeMillis).isEqualTo(START_MILLIS + 360);
+    }
+
+    @Test
+    void keepsArrivalTimesOfCopyWithOneDelay() {
+        addFrames(0, 200, index -> index < 180 ? 0 : 450);
+
+        assertThat(listKeyFrameTimes()).containsOnly(0L);
     }
 
     @Test

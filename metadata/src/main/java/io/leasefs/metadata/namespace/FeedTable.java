@@ -1,5 +1,6 @@
 package io.leasefs.metadata.namespace;
 
+import io.leasefs.protocol.FilePath;
 import static io.leasefs.protocol.wire.ErrorCode.NO_SPACE;
 import static java.util.Objects.requireNonNull;
 
@@ -70,6 +71,10 @@ public final class FeedTable {
     public @Nullable FeedRecord findFeed(long fileId) {
         String name = namesByFileId.get(fileId);
         return name == null ? null : feedsByName.get(name);
+    }
+
+    Collection<String> getNamesBelow(FilePath directory) {
+        return IngestTable.getDescendants(feedsByName, directory).keySet();
     }
 
     List<FeedRecord> listFeedsWithPrefix(String prefix) {

@@ -1,5 +1,6 @@
 package io.leasefs.metadata.namespace;
 
+import io.leasefs.protocol.wire.ErrorCode;
 import com.google.common.collect.Iterables;
 import io.leasefs.protocol.CaptureRuns;
 import io.leasefs.protocol.FilePath;
@@ -40,13 +41,45 @@ public final class FootagePages {
 
     public static FootagePage buildPage(MetadataState state, ListFootage request) throws LeaseFsException {
         var pages = new FootagePages(state, request);
-        Inode root = state.getNamespace().resolvePath(FilePath.parse(request.getPath()));
+        FilePath path = FilePath.parse(request.getPath());
+        Inode root = state.getNamespace().resolvePath(path);
         if (root instanceof DirectoryInode directory) {
+            checkSingleFeed(state, path);
             pages.walkTree(directory);
         } else if (root instanceof FileInode file) {
             pages.addFile(file);
         }
         return pages.page.build();
+    }
+
+    /** The footage of one feed would cover the gaps of another. */
+    private static void checkSingleFeed(MetadataState state, FilePath path) throws LeaseFsException {
+        Iterable<String> feedNames = Iterables.concat(
+                Iterables.transform(
+                        state.getIngestTable().listFeeds(path, ""),
+                        feed -> feed.getDefinition().getDirectory()),
+                state.getFeeds().getNamesBelow(path));
+        FilePath first = null;
+        for (String name : Iterables.limit(feedNames, MAX_EXAMINED_COUNT)) {
+            // A feed's name is its directory, a pattern, or a path that does not show which directories are dates.
+            int patternIndex = name.indexOf('%');
+            boolean isPattern = patternIndex >= 0 && state.getIngestTable().findFeed(name) == null;
+            FilePath directory = FilePath.parse(
+                    isPattern ? name.substring(0, Math.max(1, name.lastIndexOf('/', patternIndex))) : name);
+            if (!(state.getNamespace().findPath(directory) instanceof DirectoryInode)) {
+                continue;
+            }
+            if (first == null || directory.startsWith(first)) {
+                first = directory;
+            } else if (!first.startsWith(directory)) {
+                throw LeaseFsException.create(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "%s holds several feeds, such as %s and %s; name one feed's directory",
+                        path,
+                        first,
+                        directory);
+            }
+        }
     }
 
     private void walkTree(DirectoryInode root) {

@@ -187,8 +187,7 @@ public final class IngestTable {
         listener.onFeedChanged(directory, before, feed);
     }
 
-    private static NavigableMap<String, IngestFeed> getDescendants(
-            NavigableMap<String, IngestFeed> feeds, FilePath path) {
+    static <T> NavigableMap<String, T> getDescendants(NavigableMap<String, T> feeds, FilePath path) {
         // '0' is the character after '/'.
         return path.isRoot() ? feeds : feeds.subMap(path + "/", false, path + "0", false);
     }

@@ -92,12 +92,12 @@ final class FilePlanner {
     }
 
     /** Records that the cluster has the first file up to {@code target}, and returns whether that completes the file. */
-    boolean acknowledgeTarget(FlushTarget target) {
+    boolean acknowledgeTarget(FlushTarget target, Checkpoint datedCheckpoint) {
         PlannedFile file = files.getFirst();
         boolean isComplete = file.acknowledgeTarget(target);
         UploadProgress.Builder progress = spool.getProgress().toBuilder();
         if (target.checkpoint().getOffset() >= progress.getCheckpoint().getOffset()) {
-            progress.setCheckpoint(target.checkpoint());
+            progress.setCheckpoint(datedCheckpoint);
         }
         if (file.isUnparsed()) {
             progress.setUnparsedEndOffset(target.offset());

@@ -59,6 +59,18 @@ final class FlushSchedule {
         return loop.checkDeadline(lastFlushMillis + settings.flushInterval().toMillis() * 9 / 10);
     }
 
+    /**
+     * The first frames of a stream can be a burst, whose capture times follow from the frames after it. So they wait for those, but like any
+     * input for at most one flush interval.
+     *
+     * @param arrivalMillis the Unix time of the first frame, or 0 if the times are final
+     */
+    boolean mayFlushStreamStart(long arrivalMillis) {
+        long ageMillis = loop.getWallClockMillis() - arrivalMillis;
+        long delayMillis = Math.min(MAX_IDLE_MILLIS, settings.flushInterval().toMillis()) - ageMillis;
+        return arrivalMillis == 0 || ageMillis < 0 || loop.checkDeadline(loop.getNowMillis() + delayMillis);
+    }
+
     /** Returns whether a flush that is due may be at the last boundary instead of the last entry point. */
     boolean mayFlushAtBoundary(ContainerFormat format) {
         return settings.mayFlushBetweenKeyFrames()

@@ -63,6 +63,7 @@ final class InputScan {
         isRaw = checkpoint.getIsRaw()
                 || (settings.format() == InputFormat.RAW && checkpoint.getState() != Checkpoint.State.IN_FILE);
         scanner = createScanner(Checkpoints.convertToPosition(checkpoint));
+        timer.resumeAtTime(checkpoint.getCaptureMillis());
     }
 
     FilePlanner getPlanner() {
@@ -71,6 +72,13 @@ final class InputScan {
 
     CaptureTimer getTimer() {
         return timer;
+    }
+
+    /** Adds the capture time, which a scan from {@code checkpoint} cannot derive for a frame that has waited. */
+    Checkpoint addCaptureTime(Checkpoint checkpoint) {
+        return checkpoint.toBuilder()
+                .setCaptureMillis(timer.findFrameTime(checkpoint.getOffset()))
+                .build();
     }
 
     ContainerFormat getFormat() {

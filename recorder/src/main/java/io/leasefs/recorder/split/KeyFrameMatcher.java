@@ -1,5 +1,10 @@
 package io.leasefs.recorder.split;
 
+import io.leasefs.media.splice.FrameDigest;
+import io.leasefs.media.mpegts.TransportStreamContainer;
+import io.leasefs.media.mpegts.PacketLayout;
+import io.leasefs.media.matroska.MatroskaContainer;
+import java.util.List;
 import com.google.common.hash.Hashing;
 import io.leasefs.protocol.wire.StoredKeyFrame;
 import io.leasefs.recorder.spool.Spool;
@@ -17,6 +22,8 @@ import java.util.TreeMap;
 public final class KeyFrameMatcher {
     /** Bounds the reads of one search in a backlog. */
     private static final int MAX_NEW_DIGEST_COUNT = 64;
+
+    private static final int SYNC_BYTE = 0x47;
 
     private final Spool spool;
     private final StreamSplitter splitter;
@@ -61,12 +68,7 @@ public final class KeyFrameMatcher {
         for (Checkpoint entryPoint : splitter.getEntryPoints()) {
             if (findDigest(entryPoint.getOffset()).equals(OptionalLong.of(digest))) {
                 if (previous.getOffset() > start.getOffset()) {
-                    spool.setProgress(spool.getProgress().toBuilder()
-                            .setCheckpoint(previous)
-                            .setRecordedEndOffset(previous.getOffset())
-                            .setUnparsedEndOffset(previous.getOffset())
-                            .build());
-                    splitter.restartScan();
+                    splitter.discardInputBefore(previous);
                 }
                 return true;
             }
@@ -85,14 +87,22 @@ public final class KeyFrameMatcher {
         }
         Spool.Gap gap = spool.findGap(offset + 1);
         long endOffset = gap == null ? spool.getEndOffset() : gap.startOffset();
-        var input = ByteBuffer.allocate(Math.clamp(endOffset - offset, 0, KeyFrameDigests.MAX_INPUT_BYTES));
+        var input = ByteBuffer.allocate(Math.clamp(endOffset - offset, 0, FrameDigest.MAX_INPUT_BYTES));
         while (input.hasRemaining()) {
             spool.readBytes(offset + input.position(), input);
         }
-        digest = KeyFrameDigests.computeDigest(input.flip());
-        if (digest.isPresent() || gap != null || input.capacity() == KeyFrameDigests.MAX_INPUT_BYTES) {
+        digest = digestFirstFrame(input.flip());
+        if (digest.isPresent() || gap != null || input.capacity() == FrameDigest.MAX_INPUT_BYTES) {
             digestsByOffset.put(offset, digest);
         }
         return digest;
+    }
+
+    /** {@code input} is ffmpeg's MPEG-TS, or its Matroska with the video in track 1. */
+    private static OptionalLong digestFirstFrame(ByteBuffer input) {
+        List<FrameDigest> frames = input.hasRemaining() && input.get(0) == SYNC_BYTE
+                ? TransportStreamContainer.digestFrames(input, PacketLayout.PLAIN)
+                : MatroskaContainer.digestKeyFrames(input, 1);
+        return frames.stream().limit(1).filter(FrameDigest::isComplete).mapToLong(FrameDigest::digest).findFirst();
     }
 }

@@ -105,6 +105,16 @@ public final class StreamSplitter {
         return scan.getPlanner().getEntryPoints();
     }
 
+    /** Discards the input before {@code entryPoint}. No upload may run. */
+    void discardInputBefore(Checkpoint entryPoint) {
+        spool.setProgress(spool.getProgress().toBuilder()
+                .setCheckpoint(scan.addCaptureTime(entryPoint))
+                .setRecordedEndOffset(entryPoint.getOffset())
+                .setUnparsedEndOffset(entryPoint.getOffset())
+                .build());
+        restartScan();
+    }
+
     /** Plans the files again from the spool's progress. */
     public void restartScan() {
         scan = new InputScan(spool, settings, monitor, schedule);
@@ -183,7 +193,11 @@ public final class StreamSplitter {
                 || pendingBytes
                         >= Math.min(
                                 PlannedFile.MAX_FLUSH_BYTES, spool.getSpace().getCapacityBytes() / 4);
-        if (pendingBytes <= 0 || !(isUrgent || isFlushDue)) {
+        if (pendingBytes <= 0
+                || !(isUrgent
+                        || (isFlushDue
+                                && schedule.mayFlushStreamStart(
+                                        scan.getTimer().findUnsettledArrival(file.getAcknowledgedOffset()))))) {
             return null;
         }
         var boundary = new FlushTarget(planner.getBoundary(), planner.getCheckpoint());
@@ -213,10 +227,9 @@ public final class StreamSplitter {
 
     /** Records that the cluster has the first file up to {@code target}, and returns whether that completes the file. */
     public boolean acknowledgeTarget(FlushTarget target) {
-        scan.getTimer()
-                .discardMarksBefore(
-                        Math.min(target.offset(), target.checkpoint().getOffset()));
-        return scan.getPlanner().acknowledgeTarget(target);
+        Checkpoint checkpoint = scan.addCaptureTime(target.checkpoint());
+        scan.getTimer().discardMarksBefore(Math.min(target.offset(), checkpoint.getOffset()));
+        return scan.getPlanner().acknowledgeTarget(target, checkpoint);
     }
 
     /** Returns the capture time of the header of {@code file}, or null if it has no header or no time. */

@@ -44,6 +44,10 @@ public final class InputReader {
     private long lastBlockMillis;
     private long lastStepMillis = -STALL_MILLIS;
     private long stallEndMillis = -STALL_MILLIS;
+
+    /** A stall lasts until the input is empty, and is recorded again at this time. */
+    private long nextStallMillis = Long.MAX_VALUE;
+
     private @Nullable IOException readError;
 
     public InputReader(RecorderLoop loop, Spool spool, InputSource input) throws IOException {
@@ -74,16 +78,20 @@ public final class InputReader {
         if (!spool.isInputRegistered() || !loop.checkDeadline(retryMillis)) {
             return false;
         }
+        // A pause of the process after this line delays no frame of the block, and one before it counts as a stall.
+        long arrivalMillis = loop.getWallClockMillis();
         detectStall();
         if (!(block.hasRemaining() || peekBlock())) {
             return false;
         }
         try {
-            if (loop.getNowMillis() < stallEndMillis + STALL_MILLIS / 2) {
+            long nowMillis = loop.getNowMillis();
+            if (nowMillis < stallEndMillis + STALL_MILLIS || nowMillis >= nextStallMillis) {
                 spool.addReceiverStall();
                 stallEndMillis = -STALL_MILLIS;
+                nextStallMillis = input.isRegularFile() ? Long.MAX_VALUE : nowMillis + STALL_MILLIS / 2;
             }
-            storeBlock();
+            storeBlock(arrivalMillis);
             lastBlockMillis = loop.getNowMillis();
             return true;
         } catch (IOException error) {
@@ -134,12 +142,13 @@ public final class InputReader {
             state = State.ENDED;
         } else if (byteCount == 0) {
             state = State.WAITING;
+            nextStallMillis = Long.MAX_VALUE;
             input.notifyWhenReadable(() -> loop.submitTask(() -> state = State.READABLE));
         }
         return byteCount > 0;
     }
 
-    private void storeBlock() throws IOException {
+    private void storeBlock(long arrivalMillis) throws IOException {
         int storedCount = isContinuable && mayHaveMarker ? countStoredBytes() : 0;
         if (storedCount == 0) {
             deleteMarker();
@@ -147,17 +156,17 @@ public final class InputReader {
         if (storedCount > 0) {
             block.limit(storedCount);
         } else if (!isContinuable) {
-            spool.appendBlock(block, null);
+            spool.appendBlock(block, arrivalMillis, null);
         } else {
             long offset = spool.getEndOffset();
-            spool.appendBlock(block, (file, position) -> input.moveBytes(file, position, block.remaining()));
+            spool.appendBlock(block, arrivalMillis, (file, position) -> input.moveBytes(file, position, block.remaining()));
             if (spool.getEndOffset() > offset) {
                 block.limit(0);
                 return;
             }
             mayHaveMarker = true;
             spool.getStorage().writeFile(MARKER_NAME, 0, US_ASCII.encode(Long.toString(offset)));
-            spool.appendBlock(block, null);
+            spool.appendBlock(block, arrivalMillis, null);
         }
         input.consumeBytes(block);
         block.limit(0);

@@ -317,9 +317,9 @@ public final class Spool {
     }
 
     /** See {@link SpoolLog#appendBlock}. */
-    void appendBlock(ByteBuffer block, DataFile.@Nullable BlockWriter writer) throws IOException {
+    void appendBlock(ByteBuffer block, long arrivalMillis, DataFile.@Nullable BlockWriter writer) throws IOException {
         space.prepareAppend();
-        log.appendBlock(block, loop.getWallClockMillis(), writer);
+        log.appendBlock(block, arrivalMillis, writer);
     }
 
     void handleWriteFailure(IOException error) {

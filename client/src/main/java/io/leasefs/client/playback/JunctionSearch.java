@@ -1,0 +1,164 @@
+package io.leasefs.client.playback;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.leasefs.media.scan.ContainerFormat;
+import io.leasefs.media.splice.Container;
+import io.leasefs.media.splice.FrameDigest;
+import io.leasefs.media.time.CaptureTimer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Finds a key frame at the start of one run in the runs of another recorder, by its content. Two recorders give one frame different times,
+ * so a cut by time would repeat or omit frames. It usually reads four groups of pictures in part.
+ */
+final class JunctionSearch {
+    /**
+     * A frame is taken to be the same only if the later run dates it at most this much later. Without a bound, an encoder that repeats its
+     * output after a restart would hide the earlier run.
+     */
+    private static final long MAX_LATENESS_MILLIS = 2500;
+
+    /** The bound for the other direction, in which a match can only add frames. */
+    private static final long MAX_EARLINESS_MILLIS = 10_000;
+
+    /** The first key frame of a connection can differ, as by its parameter sets. */
+    private static final int MAX_ANCHOR_COUNT = 2;
+
+    private static final int MAX_GROUP_COUNT = 32;
+
+    /** {@code end} of {@code earlierRun} and {@code start} of the later run precede the same frame. */
+    record Junction(Run earlierRun, Cut end, Cut start) {}
+
+    /** The bytes from one key frame's mark to the next. */
+    private record Group(Run run, Cut start, Cut end) {
+        long computeDistance(long timeMillis) {
+            long lastKeyMillis =
+                    Math.min(end.timeMillis(), start.timeMillis() + CaptureTimer.MIN_KEY_FRAME_DISTANCE_MILLIS);
+            return Math.max(0, Math.max(start.timeMillis() - timeMillis, timeMillis - lastKeyMillis));
+        }
+    }
+
+    private record Anchor(Cut cut, long digest) {}
+
+    private JunctionSearch() {}
+
+    /** Searches {@code earlierRuns} in their order, for the key frames of {@code run} from {@code start} on. */
+    static CompletableFuture<Optional<Junction>> findJunction(Run run, Cut start, List<Run> earlierRuns) {
+        return listAnchors(run, start)
+                .thenCompose(anchors -> findFirstResult(
+                        anchors, anchor -> findFirstResult(earlierRuns, earlier -> searchRun(earlier, anchor))));
+    }
+
+    /** Omits a frame that recurs, as in a still or looped picture, because it does not identify a moment. */
+    private static CompletableFuture<List<Anchor>> listAnchors(Run run, Cut start) {
+        return listGroups(run, start, start.timeMillis() + MAX_LATENESS_MILLIS).thenCompose(groups -> {
+            List<CompletableFuture<List<FrameDigest>>> reads = groups.stream()
+                    .map(group -> readDigests(group, FrameDigest.MAX_INPUT_BYTES))
+                    .toList();
+            return CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new))
+                    .thenApply(unused -> {
+                        Multiset<Long> digests = HashMultiset.create();
+                        reads.forEach(read -> read.join().forEach(frame -> digests.add(frame.digest())));
+                        var anchors = new ArrayList<Anchor>();
+                        for (int index = 0; index < Math.min(groups.size(), MAX_ANCHOR_COUNT); index++) {
+                            List<FrameDigest> frames = reads.get(index).join();
+                            if (!frames.isEmpty() && digests.count(frames.get(0).digest()) == 1) {
+                                anchors.add(new Anchor(groups.get(index).start, frames.get(0).digest()));
+                            }
+                        }
+                        return anchors;
+                    });
+        });
+    }
+
+    /** A run that starts after the anchor's time follows a pause, and may have been dated late by as much as that pause. */
+    private static CompletableFuture<Optional<Junction>> searchRun(Run run, Anchor anchor) {
+        long timeMillis = anchor.cut.timeMillis();
+        if (run.endMillis() < timeMillis - MAX_LATENESS_MILLIS) {
+            return completedFuture(Optional.empty());
+        }
+        return MarkSearch.findStart(run, timeMillis - MAX_LATENESS_MILLIS, 0)
+                .thenCompose(start ->
+                        listGroups(run, start, Math.max(timeMillis, run.startMillis()) + MAX_EARLINESS_MILLIS))
+                .thenCompose(groups -> findFirstResult(
+                        groups.stream()
+                                .filter(group -> group.start.timeMillis() > timeMillis
+                                        || group.computeDistance(timeMillis) <= MAX_LATENESS_MILLIS)
+                                .sorted(Comparator.comparingLong(group -> group.computeDistance(timeMillis)))
+                                .toList(),
+                        group -> searchGroup(group, anchor)));
+    }
+
+    private static CompletableFuture<Optional<Junction>> searchGroup(Group group, Anchor anchor) {
+        return readDigests(group, CaptureTimer.MIN_KEY_FRAME_DISTANCE_BYTES + FrameDigest.MAX_INPUT_BYTES)
+                .thenCombine(group.run.file().getContainer(), (frames, container) -> frames.stream()
+                        .filter(frame -> frame.digest() == anchor.digest)
+                        .findFirst()
+                        .map(frame -> {
+                            Cut end = createCut(group, container.orElseThrow(), frame, frame.equals(frames.get(0)));
+                            // A frame can arrive late, but not early.
+                            long timeMillis = Math.min(anchor.cut.timeMillis(), end.timeMillis());
+                            return new Junction(
+                                    group.run,
+                                    end,
+                                    new Cut(anchor.cut.offset(), timeMillis, anchor.cut.hasLeadingFrames()));
+                        }));
+    }
+
+    /** The first frame takes along the tables before it. A cluster can have other frames there. */
+    private static Cut createCut(Group group, Container container, FrameDigest frame, boolean isFirst) {
+        Cut start = group.start;
+        if (isFirst && container.getFormat() != ContainerFormat.MATROSKA) {
+            return start;
+        }
+        double fraction = isFirst ? 0 : (double) frame.index() / (group.end.offset() - start.offset());
+        return new Cut(
+                start.offset() + frame.index(),
+                start.timeMillis() + (long) (fraction * (group.end.timeMillis() - start.timeMillis())));
+    }
+
+    /** Returns the groups from {@code start} on that begin by {@code maxMillis}, and at least two if the run has them. */
+    private static CompletableFuture<List<Group>> listGroups(Run run, Cut start, long maxMillis) {
+        return addGroups(new ArrayList<>(), run, start, maxMillis);
+    }
+
+    private static CompletableFuture<List<Group>> addGroups(List<Group> groups, Run run, Cut start, long maxMillis) {
+        if (start.offset() >= run.endOffset()
+                || groups.size() == MAX_GROUP_COUNT
+                || (groups.size() >= MAX_ANCHOR_COUNT && start.timeMillis() > maxMillis)) {
+            return completedFuture(groups);
+        }
+        return MarkSearch.findKeyFrame(run, start.offset() + 1).thenCompose(end -> {
+            groups.add(new Group(run, start, end));
+            return addGroups(groups, run, end, maxMillis);
+        });
+    }
+
+    private static CompletableFuture<List<FrameDigest>> readDigests(Group group, long maxBytes) {
+        Recording file = group.run.file();
+        long offset = group.start.offset();
+        return file.readBytes(offset, (int) Math.min(maxBytes, group.end.offset() - offset))
+                .thenCombine(file.getContainer(), (bytes, container) -> container
+                        .map(header -> header.listFrameDigests(bytes, offset))
+                        .orElse(List.of()));
+    }
+
+    /** Starts each search only if the previous ones have found nothing. */
+    private static <T> CompletableFuture<Optional<Junction>> findFirstResult(
+            List<T> inputs, Function<T, CompletableFuture<Optional<Junction>>> search) {
+        return inputs.isEmpty()
+                ? completedFuture(Optional.empty())
+                : search.apply(inputs.get(0))
+                        .thenCompose(result -> result.isPresent()
+                                ? completedFuture(result)
+                                : findFirstResult(inputs.subList(1, inputs.size()), search));
+    }
+}
