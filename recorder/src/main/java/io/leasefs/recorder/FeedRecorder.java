@@ -121,7 +121,8 @@ public final class FeedRecorder {
                         settings.flushInterval(),
                         settings.mayFlushBetweenKeyFrames(),
                         !settings.isSpooled(),
-                        settings.role() == Role.STANDBY));
+                        settings.role() == Role.STANDBY,
+                        !settings.ingestServerName().isEmpty()));
         matcher = new KeyFrameMatcher(spool, splitter);
         isClaimAllowed = settings.ingestServerName().isEmpty();
         if (settings.isDrain()) {

@@ -9,6 +9,7 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.leasefs.client.FootageClient;
 import io.leasefs.client.LeaseFsClient;
+import io.leasefs.media.splice.Transition;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ErrorCode;
@@ -108,8 +109,10 @@ public final class Footage {
                 for (Piece piece : run.file().getFileId() == fileId
                         ? PiecePlanner.planPieces(List.of(run), limit, limit, false)
                         : List.<Piece>of()) {
-                    offsets.add(Range.closedOpen(0L, (long) run.file().requireContainer().getHeaderBytes()));
-                    offsets.add(Range.closedOpen(findAllowedStart(piece), piece.end().offset()));
+                    offsets.add(Range.closedOpen(
+                            0L, (long) run.file().requireContainer().getHeaderBytes()));
+                    offsets.add(Range.closedOpen(
+                            findAllowedStart(piece), piece.end().offset()));
                 }
             }
             return offsets.encloses(Range.closedOpen(startOffset, endOffset));
@@ -183,7 +186,10 @@ public final class Footage {
         }
         long timeMillis = Math.min(run.endMillis(), range.start().toEpochMilli());
         return new Piece(
-                run, FootageClient.waitForResult(MarkSearch.findStart(run, timeMillis, 0)), run.getEnd(), false);
+                run,
+                FootageClient.waitForResult(MarkSearch.findStart(run, timeMillis, 0)),
+                run.getEnd(),
+                Transition.RESTART);
     }
 
     /** If the file with {@code fileId} has no piece, the next one is the first that ends after {@code endMillis}. */

@@ -71,7 +71,8 @@ final class JunctionSearch {
                         for (int index = 0; index < Math.min(groups.size(), MAX_ANCHOR_COUNT); index++) {
                             List<FrameDigest> frames = reads.get(index).join();
                             if (!frames.isEmpty() && digests.count(frames.get(0).digest()) == 1) {
-                                anchors.add(new Anchor(groups.get(index).start, frames.get(0).digest()));
+                                anchors.add(new Anchor(
+                                        groups.get(index).start, frames.get(0).digest()));
                             }
                         }
                         return anchors;
@@ -86,8 +87,8 @@ final class JunctionSearch {
             return completedFuture(Optional.empty());
         }
         return MarkSearch.findStart(run, timeMillis - MAX_LATENESS_MILLIS, 0)
-                .thenCompose(start ->
-                        listGroups(run, start, Math.max(timeMillis, run.startMillis()) + MAX_EARLINESS_MILLIS))
+                .thenCompose(
+                        start -> listGroups(run, start, Math.max(timeMillis, run.startMillis()) + MAX_EARLINESS_MILLIS))
                 .thenCompose(groups -> findFirstResult(
                         groups.stream()
                                 .filter(group -> group.start.timeMillis() > timeMillis
@@ -99,18 +100,21 @@ final class JunctionSearch {
 
     private static CompletableFuture<Optional<Junction>> searchGroup(Group group, Anchor anchor) {
         return readDigests(group, CaptureTimer.MIN_KEY_FRAME_DISTANCE_BYTES + FrameDigest.MAX_INPUT_BYTES)
-                .thenCombine(group.run.file().getContainer(), (frames, container) -> frames.stream()
-                        .filter(frame -> frame.digest() == anchor.digest)
-                        .findFirst()
-                        .map(frame -> {
-                            Cut end = createCut(group, container.orElseThrow(), frame, frame.equals(frames.get(0)));
-                            // A frame can arrive late, but not early.
-                            long timeMillis = Math.min(anchor.cut.timeMillis(), end.timeMillis());
-                            return new Junction(
-                                    group.run,
-                                    end,
-                                    new Cut(anchor.cut.offset(), timeMillis, anchor.cut.hasLeadingFrames()));
-                        }));
+                .thenCombine(
+                        group.run.file().getContainer(),
+                        (frames, container) -> frames.stream()
+                                .filter(frame -> frame.digest() == anchor.digest)
+                                .findFirst()
+                                .map(frame -> {
+                                    Cut end = createCut(
+                                            group, container.orElseThrow(), frame, frame.equals(frames.get(0)));
+                                    // A frame can arrive late, but not early.
+                                    long timeMillis = Math.min(anchor.cut.timeMillis(), end.timeMillis());
+                                    return new Junction(
+                                            group.run,
+                                            end,
+                                            new Cut(anchor.cut.offset(), timeMillis, anchor.cut.hasLeadingFrames()));
+                                }));
     }
 
     /** The first frame takes along the tables before it. A cluster can have other frames there. */
@@ -146,9 +150,11 @@ final class JunctionSearch {
         Recording file = group.run.file();
         long offset = group.start.offset();
         return file.readBytes(offset, (int) Math.min(maxBytes, group.end.offset() - offset))
-                .thenCombine(file.getContainer(), (bytes, container) -> container
-                        .map(header -> header.listFrameDigests(bytes, offset))
-                        .orElse(List.of()));
+                .thenCombine(
+                        file.getContainer(),
+                        (bytes, container) -> container
+                                .map(header -> header.listFrameDigests(bytes, offset))
+                                .orElse(List.of()));
     }
 
     /** Starts each search only if the previous ones have found nothing. */

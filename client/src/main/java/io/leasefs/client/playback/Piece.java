@@ -1,13 +1,14 @@
 package io.leasefs.client.playback;
 
+import io.leasefs.media.splice.Transition;
 import io.leasefs.media.time.CaptureTimer;
 
-/**
- * The part of a run that a clip or playlist uses. It is not empty.
- *
- * @param isContinuation its frames follow those of the previous piece, so it need not start with a key frame
- */
-record Piece(Run run, Cut start, Cut end, boolean isContinuation) {
+/** The part of a run that a clip or playlist uses. It is not empty. */
+record Piece(Run run, Cut start, Cut end, Transition transition) {
+    boolean isContinuation() {
+        return transition == Transition.CONTINUATION;
+    }
+
     /** A file of MPEG-TS can end with the tables of the next key frame, which have that frame's mark. */
     static boolean hasOnlyTables(Cut start, Cut end) {
         return end.timeMillis() <= start.timeMillis()

@@ -1,10 +1,11 @@
 package io.leasefs.client.playback;
 
-import java.util.function.Function;
-import io.leasefs.client.FootageClient;
+import static io.leasefs.media.splice.Transition.CONTINUATION;
+import static io.leasefs.media.splice.Transition.HANDOVER;
+import static io.leasefs.media.splice.Transition.RESTART;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Iterables;
+import io.leasefs.client.FootageClient;
 import io.leasefs.client.playback.JunctionSearch.Junction;
 import io.leasefs.media.scan.ContainerFormat;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -94,19 +96,39 @@ final class PiecePlanner {
                         new Selection(run, fromMillis, false, isContinuation, listSuccessors(previous, runs, index)));
             } else if (run.endMillis() > previous.endMillis() + 2 * ROUNDING_MILLIS
                     && previous.endMillis() < toMillis) {
-                selections.add(new Selection(
-                        run,
-                        isFollowing
-                                ? previous.endMillis() + SKEW_MILLIS
-                                : Math.max(fromMillis, previous.endMillis() - SKEW_MILLIS),
-                        true,
-                        false,
-                        listSuccessors(previous, runs, index)));
+                selections.add(
+                        tryResumeSelection(run)
+                                ? new Selection(run, fromMillis, false, true, List.of())
+                                : new Selection(
+                                        run,
+                                        isFollowing
+                                                ? previous.endMillis() + SKEW_MILLIS
+                                                : Math.max(fromMillis, previous.endMillis() - SKEW_MILLIS),
+                                        true,
+                                        false,
+                                        listSuccessors(previous, runs, index)));
             } else {
                 continue;
             }
             previous = run;
         }
+    }
+
+    /** If {@code run} continues a recent selection without a pause, removes the later ones, whose time those two cover. */
+    private boolean tryResumeSelection(Run run) {
+        for (int index = selections.size() - 2;
+                !isFollowing && index >= Math.max(0, selections.size() - 1 - MAX_SEARCHED_RUN_COUNT);
+                index--) {
+            Run earlier = selections.get(index).run;
+            if (!run.isDiscontinuity()
+                    && run.startMillis() >= fromMillis
+                    && canShareFrames(earlier, run)
+                    && Math.abs(run.startMillis() - earlier.endMillis()) <= ROUNDING_MILLIS) {
+                selections.subList(index + 1, selections.size()).clear();
+                return true;
+            }
+        }
+        return false;
     }
 
     private static boolean continuesRun(Run previous, Run run) {
@@ -126,7 +148,8 @@ final class PiecePlanner {
                     || successors.size() == MAX_SEARCHED_RUN_COUNT) {
                 break;
             }
-            if (!run.isEstimated() && continuesRun(Iterables.getLast(successors, previous), run)) {
+            if (!run.isEstimated()
+                    && continuesRun(successors.isEmpty() ? previous : successors.get(successors.size() - 1), run)) {
                 successors.add(run);
             }
         }
@@ -137,7 +160,8 @@ final class PiecePlanner {
         List<Integer> indexes = IntStream.range(0, selections.size()).boxed().toList();
         // The header, the end and the starts are read at once.
         selections.get(0).run.file().getContainer();
-        CompletableFuture<Cut> lastEnd = MarkSearch.findEnd(Iterables.getLast(selections).run, toMillis, maxMillis);
+        CompletableFuture<Cut> lastEnd =
+                MarkSearch.findEnd(selections.get(selections.size() - 1).run, toMillis, maxMillis);
         List<Cut> starts = Futures.mapInParallel(selections, this::findStart);
         List<Optional<Junction>> junctions = Futures.mapInParallel(indexes, this::findJunction);
         List<Cut> ends = Futures.mapInParallel(indexes, index -> {
@@ -168,14 +192,14 @@ final class PiecePlanner {
                 boolean isContinuation = start.hasLeadingFrames()
                         && !pieces.isEmpty()
                         && selection.run.file().requireContainer().getFormat() == ContainerFormat.FRAGMENTED_MP4;
-                pieces.add(new Piece(selection.run, start, end, isContinuation));
+                pieces.add(new Piece(selection.run, start, end, isContinuation ? CONTINUATION : HANDOVER));
             } else if (selection.isContinuation
                     || start.offset() == selection.run.startOffset()
                     || !Piece.hasOnlyTables(start, end)) {
                 boolean isContinuation = selection.isContinuation
                         && !pieces.isEmpty()
-                        && Iterables.getLast(pieces).run().equals(selections.get(index - 1).run);
-                pieces.add(new Piece(selection.run, start, end, isContinuation));
+                        && pieces.get(pieces.size() - 1).run().equals(selections.get(index - 1).run);
+                pieces.add(new Piece(selection.run, start, end, isContinuation ? CONTINUATION : RESTART));
             }
         }
     }
@@ -203,7 +227,9 @@ final class PiecePlanner {
         }
         var earlierRuns = new ArrayList<>(List.of(previous));
         earlierRuns.addAll(selection.successors);
-        for (int earlierIndex = index - 2; earlierIndex >= Math.max(0, index - 1 - MAX_SEARCHED_RUN_COUNT); earlierIndex--) {
+        for (int earlierIndex = index - 2;
+                earlierIndex >= Math.max(0, index - 1 - MAX_SEARCHED_RUN_COUNT);
+                earlierIndex--) {
             Run earlier = selections.get(earlierIndex).run;
             if (canShareFrames(earlier, run) && !earlier.file().equals(run.file())) {
                 earlierRuns.add(earlier);
@@ -217,7 +243,8 @@ final class PiecePlanner {
                         ? search.apply(start)
                         : MarkSearch.findKeyFrame(run, start.offset() + 1)
                                 .thenCompose(search)
-                                .thenCompose(found -> found.isPresent() ? completedFuture(found) : search.apply(start)));
+                                .thenCompose(
+                                        found -> found.isPresent() ? completedFuture(found) : search.apply(start)));
     }
 
     private static boolean canShareFrames(Run first, Run second) {
@@ -231,17 +258,19 @@ final class PiecePlanner {
             Cut end = FootageClient.waitForResult(MarkSearch.findEnd(successor, toMillis, maxMillis));
             if (end.offset() > successor.startOffset()) {
                 boolean isContinuation = !pieces.isEmpty()
-                        && continuesRun(Iterables.getLast(pieces).run(), successor);
-                pieces.add(new Piece(successor, successor.getStart(), end, isContinuation));
+                        && continuesRun(pieces.get(pieces.size() - 1).run(), successor);
+                pieces.add(new Piece(successor, successor.getStart(), end, isContinuation ? CONTINUATION : RESTART));
             }
         }
-        for (int index = pieces.size() - 1; index >= Math.max(0, pieces.size() - 1 - 2 * MAX_SEARCHED_RUN_COUNT); index--) {
+        for (int index = pieces.size() - 1;
+                index >= Math.max(0, pieces.size() - 1 - 2 * MAX_SEARCHED_RUN_COUNT);
+                index--) {
             Piece piece = pieces.get(index);
             if (piece.run().equals(run)) {
                 pieces.subList(index, pieces.size()).clear();
                 Cut end = junction.end().offset() < piece.end().offset() ? junction.end() : piece.end();
                 if (end.offset() > piece.start().offset()) {
-                    pieces.add(new Piece(run, piece.start(), end, piece.isContinuation()));
+                    pieces.add(new Piece(run, piece.start(), end, piece.transition()));
                 }
                 return;
             }

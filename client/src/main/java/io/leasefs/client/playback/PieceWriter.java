@@ -83,7 +83,7 @@ final class PieceWriter {
                     container,
                     new BufferedInputStream(flushingSource, BUFFER_BYTES),
                     piece.start().offset(),
-                    piece.isContinuation());
+                    piece.transition());
             output.flush();
         }
     }

@@ -1,18 +1,18 @@
 package io.leasefs.client.playback;
 
-import java.time.Instant;
-import io.leasefs.protocol.wire.ErrorCode;
-import io.leasefs.protocol.error.LeaseFsException;
 import com.google.common.collect.Iterables;
 import io.leasefs.client.FootageClient;
 import io.leasefs.protocol.CaptureMark;
 import io.leasefs.protocol.CaptureRuns;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.MediaNames;
+import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.error.NotFoundException;
 import io.leasefs.protocol.wire.CaptureRun;
+import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.FootageFile;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;

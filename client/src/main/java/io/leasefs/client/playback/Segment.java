@@ -1,7 +1,7 @@
 package io.leasefs.client.playback;
 
-import io.leasefs.media.splice.Container;
 import io.leasefs.media.scan.ContainerFormat;
+import io.leasefs.media.splice.Container;
 
 /**
  * A group of pictures, as a byte range of a stored file.

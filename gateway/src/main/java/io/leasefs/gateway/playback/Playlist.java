@@ -1,10 +1,10 @@
 package io.leasefs.gateway.playback;
 
-import io.leasefs.media.splice.Container;
-import io.leasefs.media.scan.ContainerFormat;
-import io.leasefs.client.playback.UnplayableFootageException;
 import io.leasefs.client.playback.Segment;
 import io.leasefs.client.playback.TimeRange;
+import io.leasefs.client.playback.UnplayableFootageException;
+import io.leasefs.media.scan.ContainerFormat;
+import io.leasefs.media.splice.Container;
 import java.io.IOException;
 import java.io.Writer;
 import java.math.BigDecimal;
@@ -54,7 +54,8 @@ record Playlist(List<Segment> segments, long firstSequence, long droppedDisconti
     void checkFormats(boolean canPlayerReset) throws UnplayableFootageException {
         Container first = segments.getFirst().container();
         if (first.getFormat() == ContainerFormat.MATROSKA) {
-            throw new UnplayableFootageException("an HLS playlist needs MPEG-TS or fragmented MP4; use ?clip for Matroska");
+            throw new UnplayableFootageException(
+                    "an HLS playlist needs MPEG-TS or fragmented MP4; use ?clip for Matroska");
         }
         Container previous = first;
         for (Segment segment : segments) {
@@ -79,7 +80,11 @@ record Playlist(List<Segment> segments, long firstSequence, long droppedDisconti
     private static UnplayableFootageException createRefusal(Segment segment, String conflict, String alternatives) {
         return new UnplayableFootageException(
                 "%s at %s, in %s, so a player would stop there; request each part by itself%s"
-                        .formatted(conflict, TimeRange.formatTime(Instant.ofEpochMilli(segment.startMillis())), segment.path(), alternatives));
+                        .formatted(
+                                conflict,
+                                TimeRange.formatTime(Instant.ofEpochMilli(segment.startMillis())),
+                                segment.path(),
+                                alternatives));
     }
 
     /** {@code uriFormatter} gives the URI of a file's path. */

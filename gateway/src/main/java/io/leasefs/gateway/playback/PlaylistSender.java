@@ -10,11 +10,9 @@ import com.google.common.collect.Comparators;
 import io.leasefs.client.playback.Footage;
 import io.leasefs.client.playback.Segment;
 import io.leasefs.client.playback.TimeRange;
-import io.leasefs.client.playback.UnplayableFootageException;
 import io.leasefs.http.HttpExchange;
 import io.leasefs.http.HttpStatusException;
 import io.leasefs.http.UrlPaths;
-import io.leasefs.media.scan.ContainerFormat;
 import io.leasefs.protocol.config.Units;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -77,7 +75,8 @@ final class PlaylistSender {
                     "Location",
                     getRelativeUrl(exchange) + "?playlist&from=" + TimeRange.formatTime(start)
                             + (range.hasEnd() ? "&to=" + TimeRange.formatTime(range.end()) : "") + "&window="
-                            + Units.formatDuration(window) + (parameters.containsKey(DECODER_RESET) ? "&" + DECODER_RESET : ""));
+                            + Units.formatDuration(window)
+                            + (parameters.containsKey(DECODER_RESET) ? "&" + DECODER_RESET : ""));
             exchange.sendEmptyResponse(HttpStatus.MOVED_PERMANENTLY_301);
             return;
         }

@@ -1,7 +1,5 @@
 package io.leasefs.gateway.playback;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.leasefs.gateway.playback.TestFeed.createRange;
 import static io.leasefs.gateway.playback.TestFeed.getSeconds;
 import static io.leasefs.gateway.playback.TestFeed.getTime;
@@ -9,6 +7,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import com.google.common.collect.Iterables;
 import io.leasefs.client.ClientConfig;
@@ -47,7 +46,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Timelines and clips of the Java client, with chunks so small that every search spans many. */
 @Timeout(600)
@@ -195,7 +196,11 @@ class FootageTest {
         client.recoverLease(primary.filePath);
         feed.recordFile(feed.remuxSource(source, 3), 3 + skewSeconds);
 
-        assertThat(decodeClip(0, 20)).isEqualTo(source.frames());
+        byte[] bytes = feed.readClip(createRange(0, 20));
+        assertThat(feed.decodeFrames(bytes)).isEqualTo(source.frames());
+        List<Double> times = listFrameTimes(bytes, "v");
+        assertThat(times.getLast() - times.getFirst()).isCloseTo(8.96, within(0.039));
+        assertThat(listFrameTimes(bytes, "a")).isSorted().doesNotHaveDuplicates();
         try (Clip clip = feed.footage.openClip(createRange(0, 7))) {
             assertThat(clip.getGaps()).isEmpty();
         }
@@ -242,7 +247,8 @@ class FootageTest {
         feed.recordFile(second, 1.03);
 
         assertThat(decodeClip(0, 20))
-                .containsExactlyElementsOf(Iterables.concat(first.frames().subList(0, 175), second.frames().subList(150, 200)));
+                .containsExactlyElementsOf(Iterables.concat(
+                        first.frames().subList(0, 175), second.frames().subList(150, 200)));
     }
 
     @Test
@@ -274,8 +280,7 @@ class FootageTest {
         client.recoverLease(primary.filePath);
         feed.recordFile(fragmented, 0.03);
 
-        assertThat(decodeClip(3.1, 8))
-                .isEqualTo(fragmented.frames().subList(40, 200));
+        assertThat(decodeClip(3.1, 8)).isEqualTo(fragmented.frames().subList(40, 200));
     }
 
     @Test
@@ -406,24 +411,28 @@ class FootageTest {
     }
 
     private void assertContinuousTimestamps(byte[] clip, int seconds) throws Exception {
-        Path file = Files.write(directory.resolve("joined"), clip);
         for (String stream : List.of("v", "a")) {
-            List<Double> times = Programs.runProgram(
-                            "ffprobe",
-                            "-v",
-                            "error",
-                            "-select_streams",
-                            stream,
-                            "-show_entries",
-                            "frame=pts_time",
-                            "-of",
-                            "default=nw=1:nk=1",
-                            file.toString())
-                    .lines()
-                    .map(Double::valueOf)
-                    .toList();
+            List<Double> times = listFrameTimes(clip, stream);
             assertThat(times).isSorted().doesNotHaveDuplicates();
             assertThat(times.getLast() - times.getFirst()).isBetween(seconds - 0.5, seconds + 1.0);
         }
+    }
+
+    private List<Double> listFrameTimes(byte[] clip, String stream) throws Exception {
+        Path file = Files.write(directory.resolve("joined"), clip);
+        return Programs.runProgram(
+                        "ffprobe",
+                        "-v",
+                        "error",
+                        "-select_streams",
+                        stream,
+                        "-show_entries",
+                        "frame=pts_time",
+                        "-of",
+                        "default=nw=1:nk=1",
+                        file.toString())
+                .lines()
+                .map(Double::valueOf)
+                .toList();
     }
 }

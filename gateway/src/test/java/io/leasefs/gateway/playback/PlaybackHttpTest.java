@@ -1,9 +1,9 @@
 package io.leasefs.gateway.playback;
 
-import static io.leasefs.gateway.playback.TestFeed.getTime;
 import static io.leasefs.gateway.GatewayClient.getHeader;
 import static io.leasefs.gateway.playback.TestFeed.createRange;
 import static io.leasefs.gateway.playback.TestFeed.getSeconds;
+import static io.leasefs.gateway.playback.TestFeed.getTime;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

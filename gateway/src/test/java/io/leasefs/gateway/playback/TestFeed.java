@@ -85,7 +85,9 @@ public final class TestFeed {
         return divideSource(
                 source.format,
                 source.frames.size() / 25 - firstSecond,
-                Clips.runFfmpeg("-i %s -c copy -bsf:v noise=amount=0:drop=lt(n\\,%d) -bsf:a noise=amount=0:drop=lt(pts*tb\\,%d)%s -".formatted(file, 25 * firstSecond, firstSecond, source.format.options)));
+                Clips.runFfmpeg(
+                        "-i %s -c copy -bsf:v noise=amount=0:drop=lt(n\\,%d) -bsf:a noise=amount=0:drop=lt(pts*tb\\,%d)%s -"
+                                .formatted(file, 25 * firstSecond, firstSecond, source.format.options)));
     }
 
     Source divideSource(Format format, int seconds, byte[] bytes) throws Exception {

@@ -43,8 +43,14 @@ final class FfmpegCommand {
         addArguments(arguments, options.omitsAudio() ? "-map 0:v" : "-map 0:v? -map 0:a?");
         // An audio stream that sends nothing would otherwise delay the video by 10 s.
         addArguments(arguments, "-c copy -max_interleave_delta 500000");
+        // RTSP gives a connection's first frame no presentation time. If that is a key frame of video with B-frames,
+        // the muxer would
+        // fail, so the output starts at the next one.
+        addArguments(arguments, "-bsf:v noise=amount=0:drop='if(key,st(0,not(n)*eq(pts,nopts)),ld(0))'");
         // The child holds a cluster until it is complete, by default for up to 1 s.
-        addArguments(arguments, options.container() == IngestContainer.MATROSKA ? "-f matroska -cluster_time_limit 100" : "-f mpegts");
+        addArguments(
+                arguments,
+                options.container() == IngestContainer.MATROSKA ? "-f matroska -cluster_time_limit 100" : "-f mpegts");
         arguments.add("pipe:1");
         return arguments;
     }

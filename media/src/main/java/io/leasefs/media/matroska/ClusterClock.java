@@ -19,6 +19,7 @@ final class ClusterClock {
     private long leadMillis;
     private int blockCount;
     private boolean lacksFirstStep;
+    private boolean isStepOwed;
 
     void parseInfo(ByteBuffer body) {
         for (Element.Child field : Element.parseChildren(body)) {
@@ -62,7 +63,11 @@ final class ClusterClock {
 
     /** Returns the duration of the cluster that has ended. */
     long endCluster() {
-        long durationMillis = clusterMillis + (lacksFirstStep && blockCount > 1 ? clusterMillis / (blockCount - 1) : 0);
+        // A first cluster of one block has no step at all, so the next one makes up for it.
+        int stepCount = blockCount - (lacksFirstStep ? 1 : 0);
+        boolean isStepMissing = lacksFirstStep || isStepOwed;
+        long durationMillis = clusterMillis + (isStepMissing && stepCount > 0 ? clusterMillis / stepCount : 0);
+        isStepOwed = isStepMissing && stepCount <= 0;
         lastClusterMillis = durationMillis > 0 ? durationMillis : lastClusterMillis;
         clusterMillis = 0;
         blockCount = 0;

@@ -1,6 +1,5 @@
 package io.leasefs.media.matroska;
 
-import io.leasefs.media.splice.FrameDigest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -9,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.leasefs.media.codec.ParameterSets;
 import io.leasefs.media.scan.ContainerFormat;
 import io.leasefs.media.splice.Container;
+import io.leasefs.media.splice.FrameDigest;
 import io.leasefs.media.splice.Remuxer;
 import io.leasefs.media.splice.TrackFormats;
 import java.io.IOException;
@@ -146,7 +146,8 @@ public final class MatroskaContainer implements Container {
         int index = 0;
         for (Element element; (element = Element.parseHeader(bytes, index)) != null && element.id() != 0; ) {
             int bodyIndex = index + element.headerBytes();
-            long bodyBytes = element.id() == Element.SEGMENT || element.id() == Element.CLUSTER ? 0 : element.bodyBytes();
+            long bodyBytes =
+                    element.id() == Element.SEGMENT || element.id() == Element.CLUSTER ? 0 : element.bodyBytes();
             if (bodyBytes < 0) {
                 break;
             }
@@ -182,7 +183,9 @@ public final class MatroskaContainer implements Container {
     private static TrackFormats.Format parseFormat(String codecId, ByteBuffer configuration, boolean isVideo) {
         boolean isH265 = codecId.equals("V_MPEGH/ISO/HEVC");
         if (isH265 || codecId.equals("V_MPEG4/ISO/AVC")) {
-            return new TrackFormats.Format(codecId, ParameterSets.parseConfiguration(configuration, isH265));
+            return new TrackFormats.Format(
+                    isH265 ? TrackFormats.H265 : TrackFormats.H264,
+                    ParameterSets.parseConfiguration(configuration, isH265));
         }
         return new TrackFormats.Format(
                 isVideo

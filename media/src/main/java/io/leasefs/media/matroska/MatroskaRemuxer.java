@@ -8,6 +8,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.leasefs.media.splice.Container;
 import io.leasefs.media.splice.Remuxer;
 import io.leasefs.media.splice.TimestampShift;
+import io.leasefs.media.splice.Transition;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -36,12 +37,12 @@ final class MatroskaRemuxer implements Remuxer {
     }
 
     @Override
-    public void copyFrames(Container container, InputStream input, long offset, boolean isContinuation)
+    public void copyFrames(Container container, InputStream input, long offset, Transition transition)
             throws IOException {
         current = (MatroskaContainer) container;
         repeatsParameterSets |= first.hasOtherParameterSets(current);
-        if (!isContinuation) {
-            shift.interruptTracks();
+        if (transition != Transition.CONTINUATION) {
+            shift.interruptTracks(transition);
             isAwaitingKeyFrame = current.videoTrackNumber != 0;
         }
         for (Element element; (element = readHeader(input)) != null; ) {
@@ -102,6 +103,9 @@ final class MatroskaRemuxer implements Remuxer {
             return ByteString.EMPTY;
         }
         long micros = Math.round((inputClusterTicks + block.getShort(timeIndex)) * (current.tickNanos / 1e3));
+        if (!shift.acceptFrame(trackNumber, micros, micros)) {
+            return ByteString.EMPTY;
+        }
         // These are presentation times, which only key frames have in order.
         if (isKeyFrame
                 || micros + shift.getShift() > (outputClusterTicks + Short.MAX_VALUE) * (first.tickNanos / 1e3)) {
@@ -115,8 +119,11 @@ final class MatroskaRemuxer implements Remuxer {
             writeElement(Element.TIMESTAMP, ByteString.copyFrom(Longs.toByteArray(outputClusterTicks)));
         }
         block.putShort(timeIndex, Shorts.saturatedCast(ticks - outputClusterTicks));
-        ByteString bytes = UnsafeByteOperations.unsafeWrap(block);
         int frameIndex = timeIndex + MatroskaParser.BLOCK_FIELD_BYTES;
+        if (shift.followsMissingFrames(trackNumber, micros)) {
+            current.formats.markBrokenLink(trackNumber, block.slice(frameIndex, block.limit() - frameIndex));
+        }
+        ByteString bytes = UnsafeByteOperations.unsafeWrap(block);
         return isKeyFrame && repeatsParameterSets
                 ? bytes.substring(0, frameIndex)
                         .concat(current.formats.getNalUnits(trackNumber))

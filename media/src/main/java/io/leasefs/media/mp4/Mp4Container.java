@@ -1,10 +1,9 @@
 package io.leasefs.media.mp4;
 
-import io.leasefs.media.splice.FrameDigest;
-import java.util.function.BiConsumer;
 import io.leasefs.media.codec.ParameterSets;
 import io.leasefs.media.scan.ContainerFormat;
 import io.leasefs.media.splice.Container;
+import io.leasefs.media.splice.FrameDigest;
 import io.leasefs.media.splice.Remuxer;
 import io.leasefs.media.splice.TrackFormats;
 import java.io.IOException;
@@ -13,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code ftyp} and {@code moov} boxes of a fragmented MP4. */
@@ -78,7 +78,11 @@ public final class Mp4Container implements Container {
     public List<Timestamp> listTimestamps(ByteBuffer bytes) {
         long timescale = movie.tracks().get(0).timescale();
         var timestamps = new ArrayList<Timestamp>();
-        findFragments(bytes, -1, (index, track) -> timestamps.add(new Timestamp(index, (long) (track.getStartTime() * 1000.0 / timescale))));
+        findFragments(
+                bytes,
+                -1,
+                (index, track) ->
+                        timestamps.add(new Timestamp(index, (long) (track.getStartTime() * 1000.0 / timescale))));
         return timestamps;
     }
 
@@ -86,9 +90,13 @@ public final class Mp4Container implements Container {
     @Override
     public List<FrameDigest> listFrameDigests(ByteBuffer bytes, long offset) {
         var digests = new ArrayList<FrameDigest>();
-        findFragments(bytes, offset, (index, track) -> track.listSamples().stream()
-                .limit(track.getTrack().codec().isVideo() ? 1 : 0)
-                .forEach(sample -> digests.add(FrameDigest.digestPayload(index, bytes, index + sample.offset(), sample.size()))));
+        findFragments(
+                bytes,
+                offset,
+                (index, track) -> track.listSamples().stream()
+                        .limit(track.getTrack().codec().isVideo() ? 1 : 0)
+                        .forEach(sample -> digests.add(
+                                FrameDigest.digestPayload(index, bytes, index + sample.offset(), sample.size()))));
         return digests;
     }
 
@@ -106,8 +114,10 @@ public final class Mp4Container implements Container {
             int boxBytes = bytes.getInt(index);
             try {
                 if (boxBytes >= 2 * Mp4Box.HEADER_BYTES && boxBytes <= bytes.limit() - index) {
-                    var fragment = new Mp4Fragment(new Mp4Box(bytes.slice(index, boxBytes)), offset < 0 ? -1 : offset + index, movie);
-                    for (TrackFragment track : fragment.findTracks(movie.tracks().get(0).id())) {
+                    var fragment = new Mp4Fragment(
+                            new Mp4Box(bytes.slice(index, boxBytes)), offset < 0 ? -1 : offset + index, movie);
+                    for (TrackFragment track :
+                            fragment.findTracks(movie.tracks().get(0).id())) {
                         consumer.accept(index, track);
                     }
                 }
@@ -151,7 +161,7 @@ public final class Mp4Container implements Container {
                 for (Mp4Box configuration : children.findBoxes(name)) {
                     boolean isH265 = name.equals("hvcC");
                     return new TrackFormats.Format(
-                            isH265 ? "H.265" : "H.264",
+                            isH265 ? TrackFormats.H265 : TrackFormats.H264,
                             ParameterSets.parseConfiguration(configuration.getBody(), isH265));
                 }
             }

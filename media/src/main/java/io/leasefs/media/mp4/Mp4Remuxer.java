@@ -11,6 +11,7 @@ import com.google.protobuf.ByteString;
 import io.leasefs.media.splice.Container;
 import io.leasefs.media.splice.Remuxer;
 import io.leasefs.media.splice.TimestampShift;
+import io.leasefs.media.splice.Transition;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -21,10 +22,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Gives each fragment a new {@code moof} box for the first header, and streams its {@code mdat} box. */
 final class Mp4Remuxer implements Remuxer {
     private static final int MAX_FRAGMENT_BOX_BYTES = 16 << 20;
+    private static final int MAX_MARKED_BYTES = 64 << 20;
     private static final double MICROS_PER_SECOND = 1e6;
 
     /** The samples of one {@code traf} box that are kept. It is not empty. */
@@ -39,6 +42,9 @@ final class Mp4Remuxer implements Remuxer {
     private boolean isAwaitingKeyFrame;
     private int sequenceNumber;
 
+    /** The key frame of the current fragment, if frames are missing before it. */
+    private @Nullable TrackSamples brokenLink;
+
     Mp4Remuxer(Mp4Container first, OutputStream output) {
         this.first = first;
         this.current = first;
@@ -46,12 +52,12 @@ final class Mp4Remuxer implements Remuxer {
     }
 
     @Override
-    public void copyFrames(Container container, InputStream input, long offset, boolean isContinuation)
+    public void copyFrames(Container container, InputStream input, long offset, Transition transition)
             throws IOException {
         current = (Mp4Container) container;
         repeatsParameterSets |= first.hasOtherParameterSets(current);
-        if (!isContinuation) {
-            shift.interruptTracks();
+        if (transition != Transition.CONTINUATION) {
+            shift.interruptTracks(transition);
             isAwaitingKeyFrame = true;
         }
         var source = new CountingInputStream(input);
@@ -101,8 +107,13 @@ final class Mp4Remuxer implements Remuxer {
     /** {@code bodyOffset} is the distance from the start of the {@code moof} box to the next byte of {@code source}. */
     private void copyFragment(Mp4Fragment fragment, InputStream source, long bodyOffset, long bodyBytes)
             throws IOException, MalformedMp4Exception {
+        brokenLink = null;
         List<TrackSamples> tracks = selectSamples(fragment);
+        TrackSamples link = brokenLink;
         var insertionsByOffset = new TreeMap<Long, ByteString>();
+        if (link != null) {
+            insertionsByOffset.put(link.samples.get(0).offset(), ByteString.EMPTY);
+        }
         for (TrackSamples part : tracks) {
             ByteString nalUnits =
                     repeatsParameterSets ? current.formats.getNalUnits(part.track.id()) : ByteString.EMPTY;
@@ -139,6 +150,13 @@ final class Mp4Remuxer implements Remuxer {
             copyBytes(source, insertion.getKey() - copiedOffset);
             insertion.getValue().writeTo(output);
             copiedOffset = insertion.getKey();
+            if (link != null && copiedOffset == link.samples.get(0).offset()) {
+                byte[] frame =
+                        source.readNBytes((int) Math.min(link.samples.get(0).size(), MAX_MARKED_BYTES));
+                current.formats.markBrokenLink(link.track.id(), ByteBuffer.wrap(frame));
+                output.write(frame);
+                copiedOffset += frame.length;
+            }
         }
         copyBytes(source, bodyOffset + bodyBytes - copiedOffset);
     }
@@ -163,7 +181,30 @@ final class Mp4Remuxer implements Remuxer {
                 tracks.add(new TrackSamples(track, samples));
             }
         }
-        return isAwaitingKeyFrame ? List.of() : tracks;
+        if (isAwaitingKeyFrame) {
+            return List.of();
+        }
+        return tracks.stream()
+                .map(this::omitRefusedSamples)
+                .filter(part -> !part.samples.isEmpty())
+                .toList();
+    }
+
+    /** The sample before an omitted one lasts through it. */
+    private TrackSamples omitRefusedSamples(TrackSamples part) {
+        var samples = new ArrayList<Sample>();
+        for (Sample sample : part.samples) {
+            long presentationTime = convertToMicros(sample.getPresentationTime(), part.track);
+            if (shift.acceptFrame(part.track.id(), convertToMicros(sample.time(), part.track), presentationTime)) {
+                samples.add(sample);
+                if (shift.followsMissingFrames(part.track.id(), presentationTime)) {
+                    brokenLink = new TrackSamples(part.track, List.of(sample));
+                }
+            } else if (!samples.isEmpty()) {
+                samples.add(samples.remove(samples.size() - 1).extendDuration(sample.duration()));
+            }
+        }
+        return new TrackSamples(part.track, samples);
     }
 
     /** Applies the shift, the timescale of the first header and the insertions. */

@@ -15,6 +15,10 @@ public record Sample(
         return (flags & NON_SYNC_FLAG) == 0;
     }
 
+    Sample extendDuration(long extraDuration) {
+        return new Sample(runIndex, sampleIndex, offset, size, time, duration + extraDuration, flags, timeOffset);
+    }
+
     public long getPresentationTime() {
         return time + timeOffset;
     }

@@ -23,7 +23,7 @@ final class ElementaryStream {
     private static final int PES_PREFIX_BYTES = 6;
 
     private static final int PES_FLAGS_INDEX = 7;
-    static final int PES_HEADER_BYTES = 9;
+    private static final int PES_HEADER_BYTES = 9;
     private static final int MAX_PREFIX_BYTES = PES_HEADER_BYTES + 255 + Codec.RANKED_BYTES;
     static final int VIDEO_STREAM_ID = 0xE0;
     private static final long UNDECLARED_LENGTH = Long.MAX_VALUE;

@@ -101,6 +101,14 @@ record TransportPacket(ByteBuffer bytes, int startIndex) {
         return bytes.slice(startIndex + PACKET_BYTES - getPayloadBytes(), getPayloadBytes());
     }
 
+    /** Returns the payload without the header of a PES packet that starts here and has a timestamp. */
+    ByteBuffer getFramePayload() {
+        ByteBuffer payload = getPayload();
+        int headerBytes =
+                getPresentationTime() < 0 ? 0 : PES_TIMES_INDEX + Byte.toUnsignedInt(payload.get(PES_TIMES_INDEX - 1));
+        return payload.position(Math.min(headerBytes, payload.limit())).slice();
+    }
+
     boolean startsPesPacket() {
         return isUnitStart()
                 && getPayloadBytes() >= Integer.BYTES

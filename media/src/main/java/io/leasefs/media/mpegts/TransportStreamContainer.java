@@ -1,12 +1,13 @@
 package io.leasefs.media.mpegts;
 
-import io.leasefs.media.splice.FrameDigest;
-import static io.leasefs.media.mpegts.ElementaryStream.PES_HEADER_BYTES;
 import static io.leasefs.media.mpegts.ElementaryStream.VIDEO_STREAM_ID;
+
 import com.google.protobuf.ByteString;
+import io.leasefs.media.codec.Codec;
 import io.leasefs.media.parser.Match;
 import io.leasefs.media.scan.ContainerFormat;
 import io.leasefs.media.splice.Container;
+import io.leasefs.media.splice.FrameDigest;
 import io.leasefs.media.splice.Remuxer;
 import io.leasefs.media.time.CaptureTimer;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,8 @@ public final class TransportStreamContainer implements Container {
     final ByteString header;
 
     final KeyFrameSearch search;
+
+    final Set<Integer> h265Pids = new HashSet<>();
 
     private final Set<String> videoStreams;
 
@@ -52,6 +56,11 @@ public final class TransportStreamContainer implements Container {
             }
         }
         videoStreams = tables.describeVideoStreams();
+        for (long pid : tables.getVideoPids()) {
+            if (tables.getCodec((int) pid) == Codec.HEVC) {
+                h265Pids.add((int) pid);
+            }
+        }
     }
 
     /** Returns null unless {@code header}, the result of a scan, consists of transport packets. */
@@ -102,18 +111,16 @@ public final class TransportStreamContainer implements Container {
             if (!packet.isWellFormed() || (frame != null && packet.getPid() != videoPid)) {
                 continue;
             }
-            ByteBuffer payload = packet.getPayload();
-            int headerBytes = 0;
-            if (packet.getPresentationTime() >= 0 && (payload.get(STREAM_ID_INDEX) & 0xF0) == VIDEO_STREAM_ID) {
+            if (packet.getPresentationTime() >= 0
+                    && (packet.getPayload().get(STREAM_ID_INDEX) & 0xF0) == VIDEO_STREAM_ID) {
                 if (frame != null) {
                     digests.add(frame.build(true));
                 }
                 frame = new FrameDigest.Builder(index);
                 videoPid = packet.getPid();
-                headerBytes = PES_HEADER_BYTES + Byte.toUnsignedInt(payload.get(PES_HEADER_BYTES - 1));
             }
             if (frame != null) {
-                frame.addPayload(payload, headerBytes, payload.limit() - headerBytes);
+                frame.addPayload(packet.getFramePayload(), 0, TransportPacket.PACKET_BYTES);
             }
         }
         if (frame != null) {

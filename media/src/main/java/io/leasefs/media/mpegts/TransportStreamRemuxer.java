@@ -1,14 +1,18 @@
 package io.leasefs.media.mpegts;
 
+import io.leasefs.media.codec.BrokenLinkMarker;
 import io.leasefs.media.splice.Container;
 import io.leasefs.media.splice.Remuxer;
 import io.leasefs.media.splice.TimestampShift;
+import io.leasefs.media.splice.Transition;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Copies transport packets, and changes only their timestamps and continuity counters. */
 final class TransportStreamRemuxer implements Remuxer {
@@ -25,6 +29,9 @@ final class TransportStreamRemuxer implements Remuxer {
     /** The PIDs that have had the start of a PES packet or section since the last interruption. */
     private final BitSet startedPids = new BitSet();
 
+    /** The PIDs whose current frame is the key frame after missing frames. */
+    private final Map<Integer, BrokenLinkMarker> markersByPid = new HashMap<>();
+
     /** The last decoding time of the input, without wrap-around. */
     private long lastTicks;
 
@@ -33,12 +40,12 @@ final class TransportStreamRemuxer implements Remuxer {
     }
 
     @Override
-    public void copyFrames(Container container, InputStream input, long offset, boolean isContinuation)
+    public void copyFrames(Container container, InputStream input, long offset, Transition transition)
             throws IOException {
         var stream = (TransportStreamContainer) container;
         InputStream source = input;
-        if (!isContinuation) {
-            shift.interruptTracks();
+        if (transition != Transition.CONTINUATION) {
+            shift.interruptTracks(transition);
             startedPids.clear();
             source = new SequenceInputStream(
                     stream.search
@@ -49,18 +56,19 @@ final class TransportStreamRemuxer implements Remuxer {
         buffer.clear();
         for (int byteCount; (byteCount = source.read(buffer.array(), buffer.position(), buffer.remaining())) >= 0; ) {
             buffer.position(buffer.position() + byteCount).flip();
-            copyPackets(stream.layout);
+            copyPackets(stream);
             buffer.compact();
         }
     }
 
-    private void copyPackets(PacketLayout layout) throws IOException {
+    private void copyPackets(TransportStreamContainer stream) throws IOException {
+        PacketLayout layout = stream.layout;
         int copyIndex = 0;
         int index = 0;
         while (index + layout.totalBytes <= buffer.limit()) {
             var packet = new TransportPacket(buffer, index + layout.prefixBytes);
             boolean isWellFormed = packet.isWellFormed();
-            if (isWellFormed && rewritePacket(packet)) {
+            if (isWellFormed && rewritePacket(stream, packet)) {
                 index += layout.totalBytes;
             } else {
                 output.write(buffer.array(), copyIndex, index - copyIndex);
@@ -72,8 +80,8 @@ final class TransportStreamRemuxer implements Remuxer {
         buffer.position(index);
     }
 
-    /** Returns false for the rest of a PES packet whose start is missing. */
-    private boolean rewritePacket(TransportPacket packet) {
+    /** Returns false for a frame that is omitted, and for the rest of a PES packet whose start is missing. */
+    private boolean rewritePacket(TransportStreamContainer stream, TransportPacket packet) {
         int pid = packet.getPid();
         if (packet.isUnitStart()) {
             startedPids.set(pid);
@@ -84,8 +92,23 @@ final class TransportStreamRemuxer implements Remuxer {
         if (time >= 0) {
             lastTicks += TransportPacket.subtractTimes(time, lastTicks);
             long micros = lastTicks * 1000 / TransportStreamContainer.TICKS_PER_MILLI;
+            long delayTicks = TransportPacket.subtractTimes(packet.getPresentationTime(), time);
+            long presentationMicros = (lastTicks + delayTicks) * 1000 / TransportStreamContainer.TICKS_PER_MILLI;
+            if (!shift.acceptFrame(pid, micros, presentationMicros)) {
+                startedPids.clear(pid);
+                return false;
+            }
+            if (stream.h265Pids.contains(pid) && shift.followsMissingFrames(pid, presentationMicros)) {
+                markersByPid.put(pid, new BrokenLinkMarker());
+            } else {
+                markersByPid.remove(pid);
+            }
             shift.adjustShift(pid, micros);
             shift.recordFrame(pid, micros, 0);
+        }
+        BrokenLinkMarker marker = markersByPid.isEmpty() ? null : markersByPid.get(pid);
+        if (marker != null) {
+            marker.markByteStream(packet.getFramePayload());
         }
         packet.shiftTimes(Math.round(shift.getShift() * (TransportStreamContainer.TICKS_PER_MILLI / 1000.0)));
         if (packet.getPayloadBytes() > 0) {

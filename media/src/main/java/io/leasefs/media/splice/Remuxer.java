@@ -10,7 +10,6 @@ public interface Remuxer {
      *
      * @param container the header of the file, which must have no conflict with the first one
      * @param offset the file offset of the first byte of {@code input}
-     * @param isContinuation whether the frames continue those of the previous call. Otherwise they start at their first key frame.
      */
-    void copyFrames(Container container, InputStream input, long offset, boolean isContinuation) throws IOException;
+    void copyFrames(Container container, InputStream input, long offset, Transition transition) throws IOException;
 }

@@ -5,8 +5,8 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * One offset for the timestamps of all tracks, which keeps them synchronous. It changes only when a track would go back, or all would
- * pause. Times are in microseconds.
+ * One offset for the timestamps of all tracks, which keeps them synchronous. It changes at an interruption, and when a track would go back or
+ * all would pause. Times are in microseconds.
  */
 public final class TimestampShift {
     private static final long MAX_PAUSE_MICROS = CaptureTimer.MAX_PAUSE_MILLIS * 1000;
@@ -26,6 +26,9 @@ public final class TimestampShift {
         /** Another track has jumped since the last frame of this one. */
         boolean followsJump;
 
+        /** The frames that are shown before this input time refer to missing ones. */
+        long minPresentationTime = Long.MIN_VALUE;
+
         /** A PES packet of audio can have more frames than the previous one. */
         long getLatestEndTime() {
             return lastTime + (isDurationExact ? duration : duration * 3 / 2);
@@ -36,6 +39,8 @@ public final class TimestampShift {
     private final long initialTime;
     private long shift;
     private long maxEndTime;
+    private Transition transition = Transition.CONTINUATION;
+    private boolean isAwaitingKeyFrame;
 
     /** The first timestamp becomes {@code initialTime}. */
     public TimestampShift(long initialTime) {
@@ -47,8 +52,55 @@ public final class TimestampShift {
     }
 
     /** The next frames come from another stream. */
-    public void interruptTracks() {
-        tracksById.values().forEach(track -> track.isInterrupted = true);
+    public void interruptTracks(Transition nextTransition) {
+        transition = nextTransition;
+        isAwaitingKeyFrame = true;
+        for (Track track : tracksById.values()) {
+            track.isInterrupted = true;
+            track.minPresentationTime = Long.MIN_VALUE;
+        }
+    }
+
+    /**
+     * Precedes {@link #adjustShift} for each frame. The first one after an interruption is the key frame. Returns false for its leading
+     * pictures if their references are missing, and for audio that the previous muxer has written before the same key frame.
+     */
+    public boolean acceptFrame(long trackId, long time, long presentationTime) {
+        Track track = tracksById.get(trackId);
+        boolean isFirstFrame = isAwaitingKeyFrame;
+        isAwaitingKeyFrame = false;
+        if (track == null) {
+            return true;
+        }
+        long step = time + shift - track.lastTime;
+        if (isFirstFrame) {
+            if (step <= 0 || step > 2 * track.duration) {
+                shift = track.lastTime + track.duration - time;
+                for (Track other : tracksById.values()) {
+                    other.lastInputTime = Long.MAX_VALUE / 2;
+                    other.followsJump = transition == Transition.RESTART;
+                }
+                track.minPresentationTime = transition == Transition.RESTART ? presentationTime : Long.MIN_VALUE;
+            }
+            track.isInterrupted = false;
+            track.followsJump = false;
+            return true;
+        }
+        if (track.isInterrupted && transition == Transition.HANDOVER) {
+            return step >= track.duration * 3 / 4 || step < -MAX_PAUSE_MICROS;
+        }
+        if (presentationTime < track.minPresentationTime
+                && presentationTime > track.minPresentationTime - MAX_PAUSE_MICROS) {
+            return false;
+        }
+        track.minPresentationTime = Long.MIN_VALUE;
+        return true;
+    }
+
+    /** Returns whether the accepted frame with {@code presentationTime} is the key frame after missing frames. */
+    public boolean followsMissingFrames(long trackId, long presentationTime) {
+        Track track = tracksById.get(trackId);
+        return track != null && track.minPresentationTime == presentationTime;
     }
 
     /** Changes the shift if a frame at {@code time} would not continue its track. */

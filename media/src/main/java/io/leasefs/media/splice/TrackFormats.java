@@ -1,12 +1,17 @@
 package io.leasefs.media.splice;
 
 import com.google.protobuf.ByteString;
+import io.leasefs.media.codec.BrokenLinkMarker;
 import io.leasefs.media.codec.ParameterSets;
+import java.nio.ByteBuffer;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The tracks of an MP4 or Matroska header by id, and what a stream with that header needs to carry the frames of another. */
 public record TrackFormats(Map<Long, Format> formatsById) {
+    public static final String H264 = "H.264";
+    public static final String H265 = "H.265";
+
     /** {@code codec} is equal for two tracks if a decoder of one can continue with the other, given its {@code parameterSets} */
     public record Format(String codec, ParameterSets parameterSets) {}
 
@@ -26,6 +31,14 @@ public record TrackFormats(Map<Long, Format> formatsById) {
     public boolean hasOtherParameterSets(TrackFormats next) {
         return next.formatsById.keySet().stream()
                 .anyMatch(id -> !getNalUnits(id).equals(next.getNalUnits(id)));
+    }
+
+    /** See {@link BrokenLinkMarker}. It has no effect on another codec than H.265. */
+    public void markBrokenLink(long trackId, ByteBuffer sample) {
+        Format format = formatsById.get(trackId);
+        if (format != null && format.codec.equals(H265)) {
+            BrokenLinkMarker.markSample(sample, format.parameterSets.lengthBytes());
+        }
     }
 
     public ByteString getNalUnits(long trackId) {

@@ -1,14 +1,14 @@
 package io.leasefs.media.time;
 
 import com.google.common.collect.Lists;
-import java.util.ArrayList;
-import java.util.function.LongBinaryOperator;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongBinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +30,12 @@ public final class CaptureTimer {
     /** After a stall of the receiver, a delay that is constant for this long is a pause of the source. */
     private static final long BACKLOG_WINDOW_MILLIS = 1500;
 
+    /** Each silence of a source moves its times this far toward their arrival. */
+    private static final long MAX_SLEW_MILLIS = 5;
+
+    /** A source that falls silent while its frames are dated this far back has paused. */
+    private static final long MAX_BURST_DELAY_MILLIS = 10_000;
+
     /** Program tables of at most this size can lie between the end of a file and the frame after it. */
     public static final int MAX_TABLE_BYTES = 4 << 10;
 
@@ -38,7 +44,7 @@ public final class CaptureTimer {
 
     private record OffsetTime(long offset, long timeMillis) {}
 
-    private record FrameTimes(long offset, long startMillis, long endMillis) {}
+    private record FrameTimes(long offset, long startMillis, long endMillis, long arrivalMillis) {}
 
     private final NavigableMap<Long, TimeMark> marksByOffset = new TreeMap<>();
     private final Deque<OffsetTime> arrivals = new ArrayDeque<>();
@@ -73,6 +79,7 @@ public final class CaptureTimer {
     private long lastArrivalMillis;
     private boolean isInterrupted = true;
     private boolean followsPause;
+    private boolean trustsTimestamps;
     private boolean isClockStepPending;
     private boolean isKeyMarkRequired;
 
@@ -90,6 +97,11 @@ public final class CaptureTimer {
             }
             arrivals.addLast(new OffsetTime(offset, timeMillis));
         }
+    }
+
+    /** The timestamps follow the source's clock, so frames that arrive after a silence and continue them have waited in the network. */
+    public void trustTimestamps() {
+        trustsTimestamps = true;
     }
 
     /** The scan starts at a frame for which an earlier one has returned {@code timeMillis} from {@link #findFrameTime}. */
@@ -133,7 +145,7 @@ public final class CaptureTimer {
         }
         boolean isClockStep = arrivalMillis - lastArrivalMillis < -MAX_PAUSE_MILLIS;
         boolean isOtherStream = isInterrupted || isClockStep || frame.continuity() == Continuity.JUMP;
-        updateBacklog(frame, isOtherStream);
+        updateBacklog(frame, arrivalMillis, isOtherStream);
         lastArrivalMillis = isClockStep ? arrivalMillis : Math.max(lastArrivalMillis, arrivalMillis);
         long endMillis =
                 backlog == null ? arrivalMillis : Math.min(arrivalMillis, frameEndMillis + frame.durationMillis());
@@ -165,7 +177,7 @@ public final class CaptureTimer {
         if (recentFrames.size() == 2 * MAX_RECENT_COUNT) {
             recentFrames.subList(0, MAX_RECENT_COUNT).clear();
         }
-        recentFrames.add(new FrameTimes(frameOffset, frameStartMillis, frameEndMillis));
+        recentFrames.add(new FrameTimes(frameOffset, frameStartMillis, frameEndMillis, arrivalMillis));
         if (!isBreak) {
             updateBurst(frame, arrivalMillis);
         }
@@ -198,7 +210,9 @@ public final class CaptureTimer {
                         earliestMillis);
             }
         }
-        recentFrames.set(recentFrames.size() - 1, new FrameTimes(frameOffset, frameStartMillis, frameEndMillis));
+        recentFrames.set(
+                recentFrames.size() - 1,
+                new FrameTimes(frameOffset, frameStartMillis, frameEndMillis, lastArrivalMillis));
     }
 
     /** The last frame or fragment has a key frame, {@code leadMillis} after its start. A repeated call has no effect. */
@@ -236,21 +250,27 @@ public final class CaptureTimer {
         return List.copyOf(marksByOffset.subMap(startOffset, endOffset).values());
     }
 
-    /** Returns the time of the frame, fragment or cluster that starts at the entry point {@code offset}, or 0 if it is unknown. */
+    /** Returns the time of the frame, fragment or cluster at the entry point {@code offset}, or 0 if its arrival gives that time or it is unknown. */
     public long findFrameTime(long offset) {
         for (FrameTimes frame : Lists.reverse(recentFrames)) {
-            if (frame.offset == offset) {
-                return frame.startMillis;
+            if (frame.offset <= offset) {
+                return frame.arrivalMillis - frame.endMillis > Backlog.MAX_JITTER_MILLIS ? frame.startMillis : 0;
             }
         }
-        TimeMark mark = marksByOffset.get(offset);
-        return mark == null || mark.precedesKeyFrame() ? 0 : mark.timeMillis();
+        Map.Entry<Long, TimeMark> mark = marksByOffset.floorEntry(offset);
+        return mark == null
+                        || offset - mark.getKey() > PROGRAM_TABLE_BYTES
+                        || mark.getValue().precedesKeyFrame()
+                ? 0
+                : mark.getValue().timeMillis();
     }
 
     /** Returns the arrival time of the stream that starts at about {@code offset} while later frames can still change its marks, or 0. */
     public long findUnsettledArrival(long offset) {
         InitialBurst current = burst;
-        return current != null && current.getOffset() >= usedEndOffset && current.getOffset() <= offset + MAX_TABLE_BYTES
+        return current != null
+                        && current.getOffset() >= usedEndOffset
+                        && current.getOffset() <= offset + MAX_TABLE_BYTES
                 ? current.getArrivalMillis()
                 : 0;
     }
@@ -321,7 +341,7 @@ public final class CaptureTimer {
     }
 
     /** Judges the previous frame, whose duration is final only now, and decides whether {@code frame} is dated by its timestamp. */
-    private void updateBacklog(PrimaryFrame frame, boolean isOtherStream) {
+    private void updateBacklog(PrimaryFrame frame, long arrivalMillis, boolean isOtherStream) {
         boolean followsStall = frame.offset() + frame.tableBytes() >= stallOffset;
         stallOffset = followsStall ? Long.MAX_VALUE : stallOffset;
         Backlog current = backlog;
@@ -334,6 +354,10 @@ public final class CaptureTimer {
             backlog = null;
         } else if (followsStall) {
             backlog = new Backlog(BACKLOG_WINDOW_MILLIS);
+        } else if (trustsTimestamps && arrivalMillis - lastArrivalMillis > MAX_PAUSE_MILLIS) {
+            // A source that only sends bursts, such as HLS, never has a constant delay, and its clock can be slow.
+            frameEndMillis += Math.min(Math.max(0, delayMillis), MAX_SLEW_MILLIS);
+            backlog = delayMillis > MAX_BURST_DELAY_MILLIS ? null : new Backlog(BACKLOG_WINDOW_MILLIS);
         } else if (current != null) {
             current.addFrame(frameOffset, frameDurationMillis, lastArrivalMillis, delayMillis);
             if (current.hasEnded() && current.getDelayMillis() > MAX_PAUSE_MILLIS) {
@@ -390,7 +414,8 @@ public final class CaptureTimer {
                         new FrameTimes(
                                 frame.offset,
                                 function.applyAsLong(frame.offset, frame.startMillis),
-                                function.applyAsLong(isFragment ? nextOffset : frame.offset, frame.endMillis)));
+                                function.applyAsLong(isFragment ? nextOffset : frame.offset, frame.endMillis),
+                                frame.arrivalMillis));
             }
         }
     }
@@ -416,5 +441,4 @@ public final class CaptureTimer {
         }
         return arrival.timeMillis;
     }
-
 }

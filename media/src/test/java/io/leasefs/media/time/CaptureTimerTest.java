@@ -1,12 +1,12 @@
 package io.leasefs.media.time;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Frames have 100 bytes and last 40 ms. Each 25th is a key frame, and frame 0 is captured at {@link #START_MILLIS}. */
 class CaptureTimerTest {
@@ -65,6 +65,33 @@ class CaptureTimerTest {
         addFrames(30, 200, index -> 6000 + 33 * (index - 30) / 100 * 100);
 
         assertThat(listKeyFrameTimes()).containsExactly(0L, 1000L, 2000L, 3000L, 4000L, 5000L, 6000L, 7000L);
+    }
+
+    @Test
+    void datesCameraFramesThatWaitedInNetworkByTheirTimestamps() {
+        timer.trustTimestamps();
+        addFrames(0, 200, index -> index < 30 ? 40 * index : Math.max(6000, 40 * index));
+
+        assertThat(listKeyFrameTimes()).containsExactly(0L, 1000L, 2000L, 3000L, 4000L, 5000L, 6000L, 7000L);
+        assertThat(countDiscontinuities()).isEqualTo(1);
+    }
+
+    @Test
+    void showsPauseOfCameraThatDoesNotCatchUp() {
+        timer.trustTimestamps();
+        addFrames(0, 76, index -> 40 * index + (index < 30 ? 0 : 60_000));
+
+        assertThat(listKeyFrameTimes()).containsExactly(0L, 1000L, 62_000L, 63_000L);
+        assertThat(countDiscontinuities()).isEqualTo(2);
+    }
+
+    @Test
+    void showsNoGapBetweenSegmentsOfCamera() {
+        timer.trustTimestamps();
+        addFrames(0, 1500, index -> 6000 * (index / 150 + 1));
+
+        assertThat(countDiscontinuities()).isEqualTo(1);
+        assertThat(listKeyFrameTimes().get(59)).isBetween(58_900L, 59_100L);
     }
 
     @Test

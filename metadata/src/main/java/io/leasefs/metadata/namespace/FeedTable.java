@@ -1,11 +1,11 @@
 package io.leasefs.metadata.namespace;
 
-import io.leasefs.protocol.FilePath;
 import static io.leasefs.protocol.wire.ErrorCode.NO_SPACE;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
 import io.leasefs.metadata.wire.FeedRecord;
+import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.LeaseFsException;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.time.Duration;

@@ -1,12 +1,12 @@
 package io.leasefs.metadata.namespace;
 
-import io.leasefs.protocol.wire.ErrorCode;
 import com.google.common.collect.Iterables;
 import io.leasefs.protocol.CaptureRuns;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.MediaNames;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.CaptureRun;
+import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.FootageFile;
 import io.leasefs.protocol.wire.FootagePage;
 import io.leasefs.protocol.wire.ListFootage;

@@ -64,6 +64,9 @@ final class InputScan {
                 || (settings.format() == InputFormat.RAW && checkpoint.getState() != Checkpoint.State.IN_FILE);
         scanner = createScanner(Checkpoints.convertToPosition(checkpoint));
         timer.resumeAtTime(checkpoint.getCaptureMillis());
+        if (settings.isCamera()) {
+            timer.trustTimestamps();
+        }
     }
 
     FilePlanner getPlanner() {

@@ -1,16 +1,16 @@
 package io.leasefs.recorder.split;
 
-import io.leasefs.media.splice.FrameDigest;
-import io.leasefs.media.mpegts.TransportStreamContainer;
-import io.leasefs.media.mpegts.PacketLayout;
-import io.leasefs.media.matroska.MatroskaContainer;
-import java.util.List;
 import com.google.common.hash.Hashing;
+import io.leasefs.media.matroska.MatroskaContainer;
+import io.leasefs.media.mpegts.PacketLayout;
+import io.leasefs.media.mpegts.TransportStreamContainer;
+import io.leasefs.media.splice.FrameDigest;
 import io.leasefs.protocol.wire.StoredKeyFrame;
 import io.leasefs.recorder.spool.Spool;
 import io.leasefs.recorder.wire.Checkpoint;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -103,6 +103,10 @@ public final class KeyFrameMatcher {
         List<FrameDigest> frames = input.hasRemaining() && input.get(0) == SYNC_BYTE
                 ? TransportStreamContainer.digestFrames(input, PacketLayout.PLAIN)
                 : MatroskaContainer.digestKeyFrames(input, 1);
-        return frames.stream().limit(1).filter(FrameDigest::isComplete).mapToLong(FrameDigest::digest).findFirst();
+        return frames.stream()
+                .limit(1)
+                .filter(FrameDigest::isComplete)
+                .mapToLong(FrameDigest::digest)
+                .findFirst();
     }
 }

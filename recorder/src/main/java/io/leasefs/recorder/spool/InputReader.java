@@ -159,7 +159,8 @@ public final class InputReader {
             spool.appendBlock(block, arrivalMillis, null);
         } else {
             long offset = spool.getEndOffset();
-            spool.appendBlock(block, arrivalMillis, (file, position) -> input.moveBytes(file, position, block.remaining()));
+            spool.appendBlock(
+                    block, arrivalMillis, (file, position) -> input.moveBytes(file, position, block.remaining()));
             if (spool.getEndOffset() > offset) {
                 block.limit(0);
                 return;

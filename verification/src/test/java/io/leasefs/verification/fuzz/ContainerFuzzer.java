@@ -12,6 +12,7 @@ import io.leasefs.media.scan.ScanPosition;
 import io.leasefs.media.scan.Span;
 import io.leasefs.media.splice.Container;
 import io.leasefs.media.splice.Remuxer;
+import io.leasefs.media.splice.Transition;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -109,7 +110,9 @@ final class ContainerFuzzer {
                         container,
                         new ByteArrayInputStream(bytes, offset, bytes.length - offset),
                         offset,
-                        input.readChance(2));
+                        List.of(Transition.values()).get(input.readIndex(Transition.values().length)));
+                container.listFrameDigests(
+                        ByteBuffer.wrap(bytes, offset, bytes.length - offset).slice(), offset);
             }
         } catch (IOException error) {
             assertThat(error).hasMessageMatching("(the MP4 fragment|a Matroska block) .*");

@@ -140,14 +140,9 @@ class CameraProtocolTest extends IngestFixture {
             Files.copy(content, file, StandardCopyOption.REPLACE_EXISTING);
         }
         assertThat(path).endsWith(extension);
-        // ffmpeg's timestamps can step back at the first sender report of RTSP, which the decoder's own output would
-        // refuse.
-        assertThat(Clips.decodeFrames("-i " + file + " -an -vf setpts=N/TB"))
-                .hasSizeGreaterThan(20)
-                .doesNotHaveDuplicates();
+        assertThat(Clips.decodeFrames("-i " + file)).hasSizeGreaterThan(20).doesNotHaveDuplicates();
         if (hasAudio) {
-            assertThat(Clips.runFfmpeg("-i " + file + " -map 0:a -af asetpts=N/SR/TB -f s16le -"))
-                    .isNotEmpty();
+            assertThat(Clips.runFfmpeg("-i " + file + " -map 0:a -f s16le -")).isNotEmpty();
         }
     }
 
