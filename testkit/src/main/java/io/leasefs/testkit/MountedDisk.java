@@ -125,6 +125,12 @@ final class MountedDisk implements Disk {
     }
 
     @Override
+    public long resizeSpareSpace(long deltaBytes) throws IOException {
+        checkUsable();
+        return disk.resizeSpareSpace(deltaBytes);
+    }
+
+    @Override
     public long getCapacityBytes() throws IOException {
         checkUsable();
         return disk.getCapacityBytes();

@@ -48,6 +48,7 @@ public final class SimulatedDisk {
     private SimulatedDirectory root = new SimulatedDirectory();
     private long capacityBytes = DEFAULT_CAPACITY_BYTES;
     private long usedBytes;
+    private long spareBytes;
     private long minLatencyNanos = 50_000;
     private long maxLatencyNanos = 2_000_000;
     private long serviceNanos;
@@ -130,13 +131,20 @@ public final class SimulatedDisk {
         failingSyncCount = count;
     }
 
+    /** Also releases the spare space, which was sized for another capacity. */
     public void setCapacityBytes(long capacityBytes) {
+        spareBytes = 0;
         this.capacityBytes = capacityBytes;
     }
 
     /** Sets the capacity so that {@code freeBytes} remain, which includes the reserve of the chunk server. */
     public void limitFreeBytes(long freeBytes) {
-        capacityBytes = Math.max(1, usedBytes + freeBytes);
+        setCapacityBytes(Math.max(1, usedBytes + freeBytes));
+    }
+
+    /** Takes all free space, as another program would. Space that is released later stays free. */
+    public void consumeFreeSpace() {
+        capacityBytes = Math.max(1, usedBytes + spareBytes);
     }
 
     public void resetCapacity() {
@@ -173,6 +181,7 @@ public final class SimulatedDisk {
         root = new SimulatedDirectory();
         isFailed = false;
         usedBytes = 0;
+        spareBytes = 0;
     }
 
     public Snapshot takeSnapshot() {
@@ -227,7 +236,12 @@ public final class SimulatedDisk {
     }
 
     long getAvailableBytes() {
-        return isFull ? 0 : Math.max(0, capacityBytes - usedBytes);
+        return isFull ? 0 : Math.max(0, capacityBytes - usedBytes - spareBytes);
+    }
+
+    long resizeSpareSpace(long deltaBytes) {
+        spareBytes += Math.clamp(deltaBytes, -spareBytes, getAvailableBytes());
+        return spareBytes;
     }
 
     void addUsedBytes(long byteCount) {

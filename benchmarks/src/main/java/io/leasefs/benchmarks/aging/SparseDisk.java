@@ -1,5 +1,10 @@
 package io.leasefs.benchmarks.aging;
 
+import java.util.HashSet;
+import java.util.Set;
+import com.google.common.collect.Lists;
+import java.util.Iterator;
+import io.leasefs.protocol.disk.DirectoryListing;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -50,10 +55,12 @@ final class SparseDisk implements Disk {
     }
 
     private final Map<String, Map<String, SparseFile>> directories = new HashMap<>(Map.of("", new HashMap<>()));
+    private final SparseFile spareFile = new SparseFile();
     private final long capacityBytes;
     private HardDiskQueue queue;
     private KeptContent keptContent = KeptContent.METADATA;
     private @Nullable Map<SparseFile, RangeSet<Long>> cachedRanges;
+    private final Set<String> cachedPaths = new HashSet<>();
     private long usedBytes;
     private long writtenBytes;
     private long readBytes;
@@ -73,6 +80,7 @@ final class SparseDisk implements Disk {
 
     /** Starts with an empty page cache, or ends caching. A read of bytes that were read since then takes no time. */
     void setCachingReads(boolean isCaching) {
+        cachedPaths.clear();
         cachedRanges = isCaching ? new HashMap<>() : null;
     }
 
@@ -99,6 +107,10 @@ final class SparseDisk implements Disk {
     @Override
     public DiskFile openFile(String path) throws IOException {
         SparseFile file = getParent(path).get(getBaseName(path));
+        // A start that has not listed the directory reads a block of it, and then the inode.
+        if (cachedRanges != null && path.startsWith("replicas/") && cachedPaths.add(path)) {
+            queue.addRequest(file == null ? 1 : 2, BLOCK_BYTES);
+        }
         if (file == null) {
             throw new NoSuchFileException(path);
         }
@@ -131,15 +143,25 @@ final class SparseDisk implements Disk {
     @Override
     public List<String> listDirectory(String path) throws IOException {
         Map<String, SparseFile> directory = getDirectory(path);
-        for (int index = 0; index < directory.size(); index += NAMES_PER_DIRECTORY_BLOCK) {
-            queue.addRequest(1, BLOCK_BYTES);
-        }
-        return directory.keySet().stream().sorted().toList();
+        return chargeListing(directory.keySet().stream().sorted().toList());
+    }
+
+    @Override
+    public DirectoryListing openListing(String path) throws IOException {
+        List<String> names = getDirectory(path).keySet().stream().sorted().toList();
+        Iterator<List<String>> steps = Lists.partition(names, DirectoryListing.MAX_NAME_COUNT).iterator();
+        return () -> steps.hasNext() ? chargeListing(steps.next()) : List.of();
     }
 
     @Override
     public void syncDirectory(String path) {
         queue.addRequest(OPERATIONS_PER_SYNC, 0);
+    }
+
+    @Override
+    public long resizeSpareSpace(long deltaBytes) {
+        resizeFile(spareFile, spareFile.sizeBytes + Math.clamp(deltaBytes, -spareFile.sizeBytes, getAvailableBytes()));
+        return spareFile.sizeBytes;
     }
 
     @Override
@@ -150,6 +172,18 @@ final class SparseDisk implements Disk {
     @Override
     public long getAvailableBytes() {
         return capacityBytes - usedBytes;
+    }
+
+    private void resizeFile(SparseFile file, long sizeBytes) {
+        usedBytes += sizeBytes - file.sizeBytes;
+        file.sizeBytes = sizeBytes;
+    }
+
+    private List<String> chargeListing(List<String> names) {
+        for (int index = 0; index < names.size(); index += NAMES_PER_DIRECTORY_BLOCK) {
+            queue.addRequest(1, BLOCK_BYTES);
+        }
+        return names;
     }
 
     private void releaseFile(@Nullable SparseFile file) {
@@ -236,7 +270,7 @@ final class SparseDisk implements Disk {
         @Override
         public void truncate(long sizeBytes) {
             file.bytesByPosition.tailMap(sizeBytes).clear();
-            resizeFile(Math.min(file.sizeBytes, sizeBytes));
+            resizeFile(file, Math.min(file.sizeBytes, sizeBytes));
         }
 
         @Override
@@ -270,7 +304,7 @@ final class SparseDisk implements Disk {
                 nextPosition += source.remaining();
                 source.position(source.limit());
             }
-            resizeFile(Math.max(file.sizeBytes, endPosition));
+            resizeFile(file, Math.max(file.sizeBytes, endPosition));
             unsyncedBytes += endPosition - position;
             writtenBytes += endPosition - position;
         }
@@ -310,11 +344,6 @@ final class SparseDisk implements Disk {
                 }
                 index += length;
             }
-        }
-
-        private void resizeFile(long sizeBytes) {
-            usedBytes += sizeBytes - file.sizeBytes;
-            file.sizeBytes = sizeBytes;
         }
 
         private void chargeUnsyncedBytes(int operationCount) {

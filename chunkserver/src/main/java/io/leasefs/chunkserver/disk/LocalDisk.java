@@ -1,5 +1,10 @@
 package io.leasefs.chunkserver.disk;
 
+import java.util.Iterator;
+import java.util.ArrayList;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
+import io.leasefs.protocol.disk.DirectoryListing;
 import static io.leasefs.chunkserver.disk.SpaceErrors.translateException;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -27,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A data directory in the local file system. */
 public final class LocalDisk implements Disk {
+    private static final String SPARE_PATH = "spare";
+
     private final Path rootDirectory;
     private final MappedFiles mappedFiles;
     private volatile @Nullable DirectoryLock lock;
@@ -83,7 +90,7 @@ public final class LocalDisk implements Disk {
 
     @Override
     public void dropCleanPages(String path) {
-        PageCache.dropCleanPages(rootDirectory.resolve(path));
+        NativeFiles.dropCleanPages(rootDirectory.resolve(path));
     }
 
     @Override
@@ -134,6 +141,16 @@ public final class LocalDisk implements Disk {
     }
 
     @Override
+    public DirectoryListing openListing(String path) throws IOException {
+        try {
+            DirectoryStream<Path> stream = Files.newDirectoryStream(rootDirectory.resolve(path));
+            return new LocalListing(stream, stream.iterator());
+        } catch (IOException e) {
+            throw translateLimitException(e);
+        }
+    }
+
+    @Override
     public void syncDirectory(String path) throws IOException {
         FileChannel directory;
         try {
@@ -170,6 +187,26 @@ public final class LocalDisk implements Disk {
         try (DiskFile file = openFile(path)) {
             if (waitsForDevice) {
                 file.sync();
+            }
+        }
+    }
+
+    @Override
+    public long resizeSpareSpace(long deltaBytes) throws IOException {
+        Path path = rootDirectory.resolve(SPARE_PATH);
+        if (deltaBytes == 0) {
+            return path.toFile().length();
+        }
+        synchronized (this) {
+            try (FileChannel file = FileChannel.open(path, WRITE, CREATE)) {
+                if (deltaBytes > 0) {
+                    NativeFiles.allocateBlocks(path, file.size(), deltaBytes);
+                } else {
+                    file.truncate(Math.max(0, file.size() + deltaBytes));
+                }
+                return file.size();
+            } catch (IOException e) {
+                throw translateOpenException(e);
             }
         }
     }
@@ -227,6 +264,26 @@ public final class LocalDisk implements Disk {
         return message.contains("Too many open files") || message.contains("Cannot allocate memory")
                 ? new ResourceLimitException(message)
                 : exception;
+    }
+
+    private record LocalListing(DirectoryStream<Path> stream, Iterator<Path> entries) implements DirectoryListing {
+        @Override
+        public List<String> readNames() throws IOException {
+            List<String> names = new ArrayList<>();
+            try {
+                while (names.size() < MAX_NAME_COUNT && entries.hasNext()) {
+                    names.add(entries.next().getFileName().toString());
+                }
+            } catch (DirectoryIteratorException e) {
+                throw new IOException("cannot list a directory: " + e.getCause(), e);
+            }
+            return names;
+        }
+
+        @Override
+        public void close() throws IOException {
+            stream.close();
+        }
     }
 
     private record LocalFile(FileChannel channel) implements DiskFile {

@@ -1,5 +1,7 @@
 package io.leasefs.chunkserver.disk;
 
+import java.io.Closeable;
+import io.leasefs.protocol.disk.DirectoryListing;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
 import io.netty.buffer.ByteBuf;
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RevocableDisk implements Disk {
     private final Disk disk;
-    private final Set<DiskFile> openFiles = ConcurrentHashMap.newKeySet();
+    private final Set<Closeable> openFiles = ConcurrentHashMap.newKeySet();
     private final CallMonitor calls;
     private volatile boolean isRevoked;
 
@@ -31,8 +33,9 @@ public final class RevocableDisk implements Disk {
 
     /** Closes the files that are still open, which would prevent an unmount. No other call may be running. Blocks. */
     public void closeOpenFiles() {
-        for (DiskFile file : List.copyOf(openFiles)) {
+        for (Closeable file : List.copyOf(openFiles)) {
             try {
+                openFiles.remove(file);
                 file.close();
             } catch (IOException _) {
                 // Nothing that was acknowledged depends on a close.
@@ -91,8 +94,31 @@ public final class RevocableDisk implements Disk {
     }
 
     @Override
+    public DirectoryListing openListing(String path) throws IOException {
+        DirectoryListing listing = runCall(() -> disk.openListing(path));
+        openFiles.add(listing);
+        return new DirectoryListing() {
+            @Override
+            public List<String> readNames() throws IOException {
+                return runCall(listing::readNames);
+            }
+
+            @Override
+            public void close() throws IOException {
+                openFiles.remove(listing);
+                listing.close();
+            }
+        };
+    }
+
+    @Override
     public void syncDirectory(String path) throws IOException {
         runAction(() -> disk.syncDirectory(path));
+    }
+
+    @Override
+    public long resizeSpareSpace(long deltaBytes) throws IOException {
+        return runCall(() -> disk.resizeSpareSpace(deltaBytes));
     }
 
     @Override

@@ -42,7 +42,7 @@ public record ReplicaStores(
                     maxOpenFiles,
                     journalOptions,
                     header -> hasLog || needsCurrentRelease(header));
-            return hasLog ? new MigratingStore(loop, allocator, disk, files) : files;
+            return hasLog ? new MigratingStore(loop, allocator, files) : files;
         });
     }
 

@@ -68,7 +68,7 @@ public final class Volume {
         WRITE_STATE
     }
 
-    /** The journal's backlog does not count as free. */
+    /** The journal's backlog does not count as free. The spare space for it does, and so does a part that is within the reserve. */
     private record Space(long capacityBytes, long freeBytes) {}
 
     private final EventLoop loop;
@@ -422,12 +422,10 @@ public final class Volume {
         long backlogBytes = updateJournalStatus().backlogBytes();
         DiskTasks.handleResult(
                 loop,
-                DiskTasks.submitTask(executor, loop, () -> checkDisk(state, type)),
+                DiskTasks.submitTask(executor, loop, () -> checkDisk(state, type, backlogBytes)),
                 newSpace -> {
                     chargedBytes -= measuredBytes;
-                    completeCheck(
-                            state,
-                            new Space(newSpace.capacityBytes(), Math.max(0, newSpace.freeBytes() - backlogBytes)));
+                    completeCheck(state, newSpace);
                 },
                 this::failCheck);
     }
@@ -447,7 +445,7 @@ public final class Volume {
         return journalStatus;
     }
 
-    private Space checkDisk(ServerState state, CheckType type) throws IOException {
+    private Space checkDisk(ServerState state, CheckType type, long backlogBytes) throws IOException {
         Disk disk = attachedDisk.disk();
         device.disk().checkDevice(STATE_PATH, type == CheckType.SYNC);
         if (type == CheckType.WRITE_POSITION) {
@@ -458,7 +456,10 @@ public final class Volume {
             }
             StateFile.writeState(disk, state);
         }
-        return new Space(disk.getCapacityBytes(), disk.getAvailableBytes());
+        long capacityBytes = disk.getCapacityBytes();
+        long spareBytes =
+                Math.min(disk.resizeSpareSpace(0), backlogBytes + DiskReserve.computeReserveBytes(capacityBytes) / 2);
+        return new Space(capacityBytes, Math.max(0, disk.getAvailableBytes() + spareBytes - backlogBytes));
     }
 
     private void completeCheck(ServerState state, Space newSpace) {

@@ -1,5 +1,7 @@
 package io.leasefs.protocol.disk;
 
+import com.google.common.collect.Lists;
+import java.util.Iterator;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -61,6 +63,12 @@ public interface Disk {
     /** Returns the names of a directory's files and subdirectories, in ascending order. */
     List<String> listDirectory(String path) throws IOException;
 
+    /** Starts a listing that a directory of any size answers in short calls. */
+    default DirectoryListing openListing(String path) throws IOException {
+        Iterator<List<String>> steps = Lists.partition(listDirectory(path), DirectoryListing.MAX_NAME_COUNT).iterator();
+        return () -> steps.hasNext() ? steps.next() : List.of();
+    }
+
     /** Makes the completed creations, renames and deletions in a directory durable. */
     void syncDirectory(String path) throws IOException;
 
@@ -77,6 +85,12 @@ public interface Disk {
     default void checkDevice(String path, boolean waitsForDevice) throws IOException {
         openFile(path).close();
     }
+
+    /**
+     * Allocates up to {@code deltaBytes} more of the free space without a write, or releases as much if it is negative. Returns the
+     * size of all space that is allocated in this way, which outlasts the process.
+     */
+    long resizeSpareSpace(long deltaBytes) throws IOException;
 
     long getCapacityBytes() throws IOException;
 

@@ -1,5 +1,7 @@
 package io.leasefs.verification.healing;
 
+import com.google.common.collect.Streams;
+import static com.google.common.io.Files.fileTraverser;
 import static io.leasefs.testkit.Conditions.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -68,6 +70,7 @@ final class FullFileSystemTest {
         fixture.runCommand("recover-lease", "/old/last").assertSuccess();
         assertThat(fixture.verifyFile("/abandoned", CONTENT)).isEqualTo(FLUSHED_BYTES);
         assertThat(fixture.verifyFile("/old/last", CONTENT)).isGreaterThanOrEqualTo(acknowledgedLength);
+        waitUntil("the recovered replicas are sealed on the full disks", this::isAbandonedFileSealed);
         fixture.runCommand("rm", "-r", "/old").assertSuccess();
 
         waitUntil(
@@ -138,6 +141,19 @@ final class FullFileSystemTest {
                 }
             }
         });
+    }
+
+    /** A seal of {@code /abandoned} must first write its packets, which only the journals hold. */
+    private boolean isAbandonedFileSealed() {
+        for (LocalNode server : fixture.nodes.getChunkServers()) {
+            if (Streams.stream(fileTraverser().breadthFirst(server.getDataDirectory().toFile()))
+                    .noneMatch(file -> file.getName().endsWith(".sealed")
+                            && file.length() > FLUSHED_BYTES
+                            && file.length() < SMALL_FILE_BYTES / 2)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private List<OptionalLong> listPids() {

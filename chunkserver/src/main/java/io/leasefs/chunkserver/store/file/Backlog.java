@@ -175,6 +175,7 @@ final class Backlog implements Journal.Client {
                 : Math.max(writtenPosition, extents.getFirst().position());
         int weight = Destager.computeWeight(journal, endPosition - startPosition);
         Executor executor = store.attachedDisk.destageExecutor();
+        replica.announceCreation();
         return store.destager.bufferPermits.runOperation(weight, () -> {
             var step = new Step(extents, mayDiscardUnreadableBlocks());
             CompletableFuture<Void> read = journal.isExternal() && !extents.isEmpty()
@@ -182,8 +183,10 @@ final class Backlog implements Journal.Client {
                     : completedFuture(null);
             return read.thenCompose(_ -> DiskTasks.submitAction(executor, store.loop, () -> {
                         step.readExtents();
-                        replica.createFile();
-                        step.writeExtents(startPosition, endPosition);
+                        store.spareSpace.runWrite(endPosition - startPosition, () -> {
+                            replica.createFile();
+                            step.writeExtents(startPosition, endPosition);
+                        });
                         lastAction.run();
                     }))
                     .whenComplete((_, error) -> finishStep(step, endPosition, error));

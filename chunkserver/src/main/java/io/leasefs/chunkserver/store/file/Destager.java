@@ -99,6 +99,10 @@ final class Destager {
         }
     }
 
+    int getBacklogCount() {
+        return backlogs.size();
+    }
+
     long sumUnwrittenBytes() {
         return backlogs.stream().mapToLong(Backlog::getUnwrittenBytes).sum();
     }

@@ -1,5 +1,8 @@
 package io.leasefs.chunkserver.store.file;
 
+import io.leasefs.chunkserver.store.inventory.InventoryScanner;
+import io.leasefs.chunkserver.store.inventory.InventoryDisk;
+import io.leasefs.chunkserver.store.inventory.Inventory;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.leasefs.chunkserver.disk.DiskTasks;
@@ -47,11 +50,13 @@ public final class FileReplicaStore implements ReplicaStore {
 
     final EventLoop loop;
     final AttachedDisk attachedDisk;
-    final Disk disk;
+    final Inventory inventory;
+    final InventoryDisk disk;
     final ByteBufAllocator allocator;
     final DirectorySyncer directorySyncer;
     final JournalSet journals;
     final Destager destager;
+    final SpareSpace spareSpace;
 
     /** One permit per file that may stay open between appends. Nothing waits for a permit. */
     final Semaphore openFilePermits;
@@ -68,6 +73,10 @@ public final class FileReplicaStore implements ReplicaStore {
     private final Predicate<ReplicaHeader> isJournaled;
     private CompletableFuture<Void> lastReleases = CompletableFuture.completedFuture(null);
     private Consumer<IOException> reloadListener = _ -> {};
+    private int minInventoryCount = InventoryScanner.DEFAULT_MIN_NAME_COUNT;
+
+    /** Whether the disk has had a replica that may use the journal, so that release 0.3.0 refuses it. */
+    private volatile boolean excludesEarlierReleases;
 
     /**
      * @param maxOpenFiles beyond this many, a replica that bypasses the journal opens and closes its file for each sync
@@ -76,25 +85,28 @@ public final class FileReplicaStore implements ReplicaStore {
     public FileReplicaStore(
             EventLoop loop,
             ByteBufAllocator allocator,
-            AttachedDisk attachedDisk,
+            AttachedDisk device,
             int maxOpenFiles,
             JournalOptions journalOptions,
             Predicate<ReplicaHeader> isJournaled) {
         this.loop = loop;
         this.maintenanceLoop = new StoppableLoop(loop);
         this.allocator = allocator;
-        this.attachedDisk = attachedDisk;
-        this.disk = attachedDisk.disk();
+        this.inventory = new Inventory(device.disk(), DIRECTORY);
+        this.disk = new InventoryDisk(inventory);
+        this.attachedDisk = new AttachedDisk(
+                disk, device.writeExecutor(), device.readExecutor(), device.backgroundExecutor(), device.destageExecutor());
         this.directorySyncer = new DirectorySyncer(loop, attachedDisk);
         this.openFilePermits = new Semaphore(maxOpenFiles);
         this.isJournaled = isJournaled;
+        this.spareSpace = new SpareSpace(loop, attachedDisk);
         this.destager = new Destager(maintenanceLoop, this::trimJournals);
         this.journals = new JournalSet(
                 loop,
                 maintenanceLoop,
                 attachedDisk,
                 journalOptions,
-                destager::findDueBacklogs,
+                this::checkBacklogs,
                 error -> reloadListener.accept(error));
     }
 
@@ -105,11 +117,32 @@ public final class FileReplicaStore implements ReplicaStore {
         if (!disk.listDirectory(ReplicaFileName.DIRECTORY).isEmpty()) {
             throw new IOException("cannot format " + disk.getName() + ": it holds replica files");
         }
+        new Inventory(disk, DIRECTORY).deleteFile();
     }
 
     @Override
     public CompletableFuture<List<StoredReplica>> loadReplicas() {
-        return InventoryLoader.loadInventory(this);
+        return InventoryLoader.loadInventory(this).thenApply(replicas -> {
+            new InventoryScanner(
+                            maintenanceLoop,
+                            attachedDisk.backgroundExecutor(),
+                            inventory,
+                            minInventoryCount,
+                            () -> excludesEarlierReleases,
+                            error -> reloadListener.accept(error))
+                    .startScans();
+            return replicas;
+        });
+    }
+
+    /** Returns the disk through which all changes of {@link #DIRECTORY} must pass. */
+    public AttachedDisk getAttachedDisk() {
+        return attachedDisk;
+    }
+
+    /** Sets the number of files from which the disk keeps an {@link Inventory}. Precedes the load. */
+    public void setMinInventoryCount(int fileCount) {
+        minInventoryCount = fileCount;
     }
 
     @Override
@@ -169,6 +202,13 @@ public final class FileReplicaStore implements ReplicaStore {
         }
     }
 
+    /** Notes that the disk has a replica with {@code header}. Any thread may call it. */
+    void recordHeader(ReplicaHeader header) {
+        if (!excludesEarlierReleases && isJournaled.test(header)) {
+            excludesEarlierReleases = true;
+        }
+    }
+
     /** Returns {@code release}, which never fails. */
     CompletableFuture<Void> recordRelease(CompletableFuture<Void> release) {
         lastReleases = lastReleases.isDone() ? release : CompletableFuture.allOf(lastReleases, release);
@@ -186,11 +226,17 @@ public final class FileReplicaStore implements ReplicaStore {
                 .thenCompose(_ -> directorySyncer.syncDirectoryLater());
     }
 
+    private void checkBacklogs() {
+        destager.findDueBacklogs();
+        spareSpace.coverBacklog(destager.sumUnwrittenBytes(), destager.getBacklogCount());
+    }
+
     private void trimJournals() {
         journals.trimIfUseful();
     }
 
     private ReplicaFileName createName(Kind kind, ReplicaHeader header) {
+        recordHeader(header);
         return new ReplicaFileName(kind, loop.getSecretRandom().nextLong(1, Long.MAX_VALUE), header);
     }
 

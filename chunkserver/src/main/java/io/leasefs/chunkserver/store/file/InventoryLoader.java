@@ -47,7 +47,7 @@ final class InventoryLoader {
     }
 
     private void listFiles(List<LoadedJournal> journals) throws IOException {
-        for (String name : store.disk.listDirectory(ReplicaFileName.DIRECTORY)) {
+        for (String name : store.inventory.loadNames()) {
             ReplicaFileName fileName = ReplicaFileName.parseName(name);
             if (fileName == null) {
                 if (!name.endsWith(ReplicaFileImport.PENDING_SUFFIX)) {
@@ -59,11 +59,10 @@ final class InventoryLoader {
                 addFile(fileName, journals);
             }
         }
-        // The previous process may have ended between a rename and its sync.
-        store.disk.syncDirectory(ReplicaFileName.DIRECTORY);
     }
 
     private void addFile(ReplicaFileName fileName, List<LoadedJournal> journals) throws IOException {
+        store.recordHeader(fileName.header());
         if (fileName.kind().hasPipeline()) {
             // The previous process may have ended between a failed sync and its truncation.
             store.disk.dropCleanPages(fileName.getPath());

@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver.store.file;
 
+import io.leasefs.chunkserver.store.inventory.InventoryDisk;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
 import java.io.IOException;
@@ -14,12 +15,12 @@ final class ReplicaFile {
     /** A shorter write costs less in the page cache, where its sync finds it. */
     private static final int MIN_UNCACHED_BYTES = 256 << 10;
 
-    private final Disk disk;
+    private final InventoryDisk disk;
 
     /** Changes under this object's monitor, so that no open falls within a rename. */
     private volatile @Nullable String path;
 
-    ReplicaFile(Disk disk, @Nullable ReplicaFileName name) {
+    ReplicaFile(InventoryDisk disk, @Nullable ReplicaFileName name) {
         this.disk = disk;
         this.path = name == null ? null : name.getPath();
     }
@@ -32,6 +33,20 @@ final class ReplicaFile {
     /** Does not block. */
     boolean hasName(ReplicaFileName name) {
         return name.getPath().equals(path);
+    }
+
+    /** Precedes the task that calls {@link #storeName}. Does not block. */
+    void announceChange(ReplicaFileName name) {
+        announceRemoval();
+        disk.announceChange(name.getPath());
+    }
+
+    /** Precedes a task that ends the present name. Does not block. */
+    void announceRemoval() {
+        String currentPath = path;
+        if (currentPath != null) {
+            disk.announceChange(currentPath);
+        }
     }
 
     synchronized DiskFile openFile() throws IOException {

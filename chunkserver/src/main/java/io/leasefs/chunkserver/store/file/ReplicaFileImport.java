@@ -27,8 +27,7 @@ public record ReplicaFileImport(FileReplicaStore store) {
 
     /** Returns the numbers in the paths of the pending files, after it has made the directory durable. */
     public List<Long> listPendingFiles() throws IOException {
-        store.disk.syncDirectory(ReplicaFileName.DIRECTORY);
-        return store.disk.listDirectory(ReplicaFileName.DIRECTORY).stream()
+        return store.inventory.loadNames().stream()
                 .filter(name -> name.endsWith(PENDING_SUFFIX))
                 .map(name -> Longs.tryParse(name.replace(PENDING_SUFFIX, "")))
                 .filter(Objects::nonNull)

@@ -141,6 +141,7 @@ final class SealedReplicaFile implements SealedReplica {
     @Override
     public CompletableFuture<Void> deleteReplica() {
         store.indexCache.invalidate(serialNumber);
+        store.disk.announceChange(formatPath(isCorrupt ? Kind.CORRUPT : Kind.SEALED));
         return store.waitForReleases().thenCompose(_ -> store.changeDirectory(() -> store.disk.deleteFile(getPath())));
     }
 

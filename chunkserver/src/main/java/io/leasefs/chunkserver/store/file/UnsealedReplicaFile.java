@@ -142,6 +142,13 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
         }
     }
 
+    /** Precedes the task that calls {@link #createFile}. */
+    void announceCreation() {
+        if (!file.isCreated()) {
+            file.announceChange(name);
+        }
+    }
+
     CompletableFuture<Void> writeStep() {
         return runFileOperation(() -> backlog == null ? completedFuture(null) : backlog.writeStep());
     }
@@ -233,6 +240,7 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
 
     @Override
     protected CompletableFuture<SealedReplica> storeSeal(PacketIndex sealedIndex) {
+        file.announceChange(new ReplicaFileName(Kind.SEALED, serialNumber, getHeader()));
         DiskTasks.Action seal = () -> {
             Backlog current = backlog;
             if (current != null) {
@@ -240,7 +248,7 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
             }
             var sealedName = new ReplicaFileName(
                     Kind.SEALED, serialNumber, getHeader(), tryAppendFooter(sealedIndex) ? null : sealedIndex.extent());
-            file.storeName(sealedName);
+            store.spareSpace.runWrite(0, () -> file.storeName(sealedName));
             name = sealedName;
         };
         return runFileOperation(() -> (backlog == null
@@ -256,6 +264,7 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
     /** The file goes first: without its records it would be a short replica that looks complete. */
     @Override
     protected CompletableFuture<Void> removeStoredReplica() {
+        file.announceRemoval();
         return runFileOperation(() -> (file.isCreated()
                         ? store.changeDirectory(file::deleteFile)
                         : CompletableFuture.<Void>completedFuture(null))
@@ -378,6 +387,9 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
         ReplicaFileName newName = name;
         if (newName.equals(durableName)) {
             return completedFuture(null);
+        }
+        if (!file.hasName(newName)) {
+            file.announceChange(newName);
         }
         CompletableFuture<Void> rename = file.hasName(newName)
                 ? completedFuture(null)

@@ -64,10 +64,10 @@ public final class MigratingStore implements ReplicaStore {
 
     /** @param files the store of the same disk, not yet loaded */
     public MigratingStore(
-            EventLoop loop, ByteBufAllocator allocator, AttachedDisk attachedDisk, FileReplicaStore files) {
+            EventLoop loop, ByteBufAllocator allocator, FileReplicaStore files) {
         this.loop = loop;
         this.maintenanceLoop = new StoppableLoop(loop);
-        this.attachedDisk = attachedDisk;
+        this.attachedDisk = files.getAttachedDisk();
         this.files = files;
         this.fileImport = new ReplicaFileImport(files);
         this.markers = new Markers(loop, attachedDisk);

@@ -1,5 +1,7 @@
 package io.leasefs.chunkserver.store.journal;
 
+import io.leasefs.chunkserver.store.SealedReplica;
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.leasefs.chunkserver.store.StoreFixture.verifyRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -151,6 +153,35 @@ final class DestagingTest {
         assertThat(verifyRange(journal.restartStore().get(0), 0, FLUSH_BYTES)).isEqualTo(FLUSH_BYTES);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void sealsAfterAnotherProgramHasTakenAllFreeSpace(boolean isExternal, boolean restarts) throws IOException {
+        startStore(isExternal, 128 << 20);
+        int flushCount = 30;
+        List<StoredReplica> replicas = new ArrayList<>();
+        for (int index = 0; index < 16; index++) {
+            UnsealedReplica replica = journal.createReplica(index);
+            replicas.add(replica);
+            for (int count = 0; count < flushCount; count++) {
+                journal.appendFlush(replica, FLUSH_BYTES);
+            }
+        }
+        fixture.scheduler.runFor(Duration.ofSeconds(1));
+        assertThat(fixture.store.describeJournal().backlogBytes()).isGreaterThan(20 << 20);
+
+        for (StoredReplica replica : restarts ? restartOnFullDisk() : replicas) {
+            fixture.simulatedDisk.consumeFreeSpace();
+            fixture.waitFor(((UnsealedReplica) replica).fenceReplica(9));
+            fixture.waitFor(((UnsealedReplica) replica).sealReplica(0, flushCount * FLUSH_BYTES));
+        }
+
+        journal.journalDisk.wipeDisk();
+        assertThat(journal.restartStore().values()).hasSize(16).allSatisfy(replica -> {
+            assertThat(replica).isInstanceOf(SealedReplica.class);
+            assertThat(verifyRange(replica, 0, flushCount * FLUSH_BYTES)).isEqualTo(flushCount * FLUSH_BYTES);
+        });
+    }
+
     @Test
     void unreadableExtentDoesNotBlockTheJournalForever() {
         startStore(true, JournalFixture.SMALL_BYTES);
@@ -173,6 +204,11 @@ final class DestagingTest {
         journal = new JournalFixture(1, isExternal, sizeBytes);
         fixture = journal.fixture;
         fixture.simulatedDisk.observeOperations(operations::add);
+    }
+
+    private List<StoredReplica> restartOnFullDisk() {
+        fixture.simulatedDisk.consumeFreeSpace();
+        return fixture.restartStore();
     }
 
     private long countReplicaOperations(Operation.Type type) {

@@ -28,6 +28,6 @@ public final class LogStoreType implements StoreFixture.StoreType {
             return new LogWriter(loop, disk, SEGMENT_BYTES);
         }
         return new MigratingStore(
-                loop, allocator, disk, (FileReplicaStore) new JournalStoreType().createStore(loop, allocator, disk));
+                loop, allocator, (FileReplicaStore) new JournalStoreType().createStore(loop, allocator, disk));
     }
 }

@@ -198,6 +198,8 @@ final class MigrationTest {
                 .doesNotContain("log/1.segment")
                 .noneMatch(path -> path.endsWith(".replica"));
         fixture.disk.setFull(false);
+        // The power loss could otherwise undo the deletions, and return a replica whole.
+        fixture.disk.mountDisk().syncDirectory("log");
         assertThat(fixture.stores.restartStore())
                 .allMatch(replica -> replica instanceof SealedReplica sealed
                         ? sealed.isCorrupt()
