@@ -190,6 +190,7 @@ final class MigrationTest {
         var fixture = new MigrationFixture(1, 10, null);
         fixture.restartAndVerify();
         fixture.disk.setFull(true);
+        List<String> logPaths = fixture.listPaths("log/");
 
         fixture.replicas.values().forEach(replica -> fixture.stores.waitFor(replica.deleteReplica()));
         fixture.stores.scheduler.runFor(Duration.ofMinutes(1));
@@ -199,7 +200,9 @@ final class MigrationTest {
                 .noneMatch(path -> path.endsWith(".replica"));
         fixture.disk.setFull(false);
         // The power loss could otherwise undo the deletions, and return a replica whole.
-        fixture.disk.mountDisk().syncDirectory("log");
+        for (String path : logPaths) {
+            fixture.disk.mountDisk().syncDirectory(path.substring(0, path.lastIndexOf('/')));
+        }
         assertThat(fixture.stores.restartStore())
                 .allMatch(replica -> replica instanceof SealedReplica sealed
                         ? sealed.isCorrupt()
