@@ -40,13 +40,17 @@ final class HardDiskQueue {
         var writes = new TaskClass();
         var reads = new TaskClass();
         var background = new TaskClass();
-        var device = new AttachedDisk(disk, writes::startTask, reads::startTask, background::startTask);
+        var destaging = new TaskClass();
+        var device = new AttachedDisk(
+                disk, writes::startTask, reads::startTask, background::startTask, destaging::startTask, () -> () -> {});
         AttachedDisk scheduled = new DiskScheduler(device, loop::getNanoTime).attachDisk(disk);
         return new AttachedDisk(
                 disk,
                 task -> writes.submitTask(task, scheduled.writeExecutor()),
                 task -> reads.submitTask(task, scheduled.readExecutor()),
-                task -> background.submitTask(task, scheduled.backgroundExecutor()));
+                task -> background.submitTask(task, scheduled.backgroundExecutor()),
+ task -> destaging.submitTask(task, scheduled.destageExecutor()),
+ scheduled.writeAnnouncer());
     }
 
     /**

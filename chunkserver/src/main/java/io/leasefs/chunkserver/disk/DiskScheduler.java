@@ -15,7 +15,8 @@ import java.util.function.LongSupplier;
  * <p>A write task starts at once. Every read and background task is a <em>slice</em>. Slices share one concurrency
  * limit, which halves when a slice takes longer than {@link #TARGET_SLICE_NANOS}: it is 1 on a hard disk, and grows on
  * flash. Running writes take one unit of the limit, except at the moment when one of them ends, so a slice runs between
- * two writes and is not starved. Every third slice is background work. The reads of copies alternate with those of
+ * two writes and is not starved. While destaging keeps up, it yields to the reads of clients, and up to three writes for which flushes
+ * wait run without a slice between them. Every third slice is background work. The reads of copies alternate with those of
  * clients, however many those are, and three of four go to urgent copies. Within a purpose, reads rotate among their flows.
  * A disk without recent writes runs at least two slices, so that it transfers while the other one is verified.
  */
@@ -33,6 +34,13 @@ public final class DiskScheduler {
     /** Live feeds come first: destaging gets up to this many times as much of a busy disk's time as all other slices. */
     private static final int DESTAGE_TIME_RATIO = 4;
 
+    /** Destaging is behind once it has had tasks without a pause for this long. It then yields neither to reads nor to flushes. */
+    private static final long MAX_DESTAGE_BUSY_NANOS = Duration.ofMillis(400).toNanos();
+
+    /** On a hard disk with 3.6 feeds, a slice between any two writes raises the flushes' p99 by half. See journal/disk-scheduler.md. */
+    private static final int MAX_CONSECUTIVE_WRITE_COUNT = 3;
+
+    private static final int MEAN_SAMPLE_COUNT = 8;
     private static final int READS_PER_BACKGROUND_SLICE = 2;
     private static final int URGENT_READS_PER_COPY_READ = 3;
 
@@ -50,6 +58,12 @@ public final class DiskScheduler {
     /** The time that other slices may still take before the next one that destages. */
     private long destagePauseNanos;
 
+    private long destageBusyNanoTime;
+    private int pendingDestageCount;
+    private int announcedWriteCount;
+    private int consecutiveWriteCount;
+    private long meanSliceNanos;
+    private long lastSliceNanoTime;
     private long lastWriteNanos;
     private int sliceLimit = 1;
     private int fastSliceCount;
@@ -71,7 +85,7 @@ public final class DiskScheduler {
     /** Returns {@code disk} with executors that submit to this scheduler. All its reads are one flow. */
     public AttachedDisk attachDisk(Disk disk) {
         return new AttachedDisk(
-                disk, this::startWrite, getReadExecutor(this), this::submitBackgroundTask, this::submitDestageTask);
+                disk, this::startWrite, getReadExecutor(this), this::submitBackgroundTask, this::submitDestageTask, this::announceWrite);
     }
 
     /** Returns an executor whose tasks start in order, alternating with those of other values of {@code flow}. */
@@ -93,6 +107,18 @@ public final class DiskScheduler {
         return wasLastSliceSlow;
     }
 
+    /** Returns about how long a client's read would wait if its flow had {@code queuedCount} reads before it. */
+    public synchronized long estimateWaitNanos(int queuedCount) {
+        int roundCount = Math.max(1, queuedCount);
+        int readCount = (clientReads.getFlowCount() + (hasQueuedCopyRead() ? 1 : 0)) * roundCount;
+        int writeCount = areWritesHung ? 0 : runningWriteCount + announcedWriteCount;
+        long queueNanos = (2L * (readCount + writeCount) + runningSliceCount) * meanSliceNanos / 2 / sliceLimit;
+        // A slice that has outlasted the mean is likely to take as long again.
+        long overdueNanos = runningSliceCount < sliceLimit ? 0 : clock.getAsLong() - lastSliceNanoTime - meanSliceNanos;
+        long waitNanos = queueNanos + Math.max(0, overdueNanos);
+        return isDestagingBehind() ? waitNanos * DESTAGE_TIME_RATIO : waitNanos;
+    }
+
     /** Returns whether a flush is likely to arrive soon. */
     public synchronized boolean hasRecentWrites() {
         return clock.getAsLong() - lastWriteNanos < WRITE_EXPIRY_NANOS;
@@ -108,6 +134,16 @@ public final class DiskScheduler {
         startSlices(false);
     }
 
+    private synchronized Runnable announceWrite() {
+        announcedWriteCount++;
+        return this::endAnnouncement;
+    }
+
+    private synchronized void endAnnouncement() {
+        announcedWriteCount--;
+        startSlices(false);
+    }
+
     private synchronized void startWrite(Runnable task) {
         runningWriteCount++;
         lastWriteNanos = clock.getAsLong();
@@ -119,6 +155,7 @@ public final class DiskScheduler {
 
     private synchronized void finishWrite() {
         runningWriteCount--;
+        consecutiveWriteCount = hasQueuedSlice() ? consecutiveWriteCount + 1 : 0;
         startSlices(true);
     }
 
@@ -134,16 +171,23 @@ public final class DiskScheduler {
 
     /** Its slice counts as a write, so that it runs alone on a hard disk, and merged reads stay short. */
     private synchronized void submitDestageTask(Runnable task) {
+        if (pendingDestageCount++ == 0) {
+            destageBusyNanoTime = clock.getAsLong();
+        }
         destageTasks.add(task);
         lastWriteNanos = clock.getAsLong();
         startSlices(false);
     }
 
     private void startSlices(boolean hasWriteEnded) {
-        int writeShare = runningWriteCount > 0 && !hasWriteEnded && !areWritesHung ? 1 : 0;
+        boolean isBehind = isDestagingBehind();
+        boolean yieldsToFlush = announcedWriteCount > 0 && consecutiveWriteCount < MAX_CONSECUTIVE_WRITE_COUNT && !isBehind;
+        int writeShare = (yieldsToFlush || (runningWriteCount > 0 && !hasWriteEnded)) && !areWritesHung ? 1 : 0;
         int limit = hasRecentWrites() ? sliceLimit : Math.max(sliceLimit, 2);
         while (runningSliceCount + writeShare < limit && hasQueuedSlice()) {
+            consecutiveWriteCount = 0;
             if (!destageTasks.isEmpty()
+                    && (isBehind || clientReads.isEmpty())
                     && (destagePauseNanos <= 0 || (!hasQueuedRead() && backgroundTasks.isEmpty()))) {
                 startSlice(device.destageExecutor(), destageTasks.remove(), true);
             } else if (!hasQueuedRead()
@@ -155,6 +199,10 @@ public final class DiskScheduler {
                 startSlice(device.readExecutor(), takeNextRead(), false);
             }
         }
+    }
+
+    private boolean isDestagingBehind() {
+        return pendingDestageCount > 0 && clock.getAsLong() - destageBusyNanoTime >= MAX_DESTAGE_BUSY_NANOS;
     }
 
     private boolean hasQueuedSlice() {
@@ -183,6 +231,7 @@ public final class DiskScheduler {
     private void startSlice(Executor executor, Runnable task, boolean isDestage) {
         runningSliceCount++;
         long startNanos = clock.getAsLong();
+        lastSliceNanoTime = startNanos;
         executor.execute(() -> {
             task.run();
             finishSlice(clock.getAsLong() - startNanos, isDestage);
@@ -192,6 +241,8 @@ public final class DiskScheduler {
     private synchronized void finishSlice(long durationNanos, boolean isDestage) {
         destagePauseNanos = isDestage ? durationNanos / DESTAGE_TIME_RATIO : destagePauseNanos - durationNanos;
         runningSliceCount--;
+        pendingDestageCount -= isDestage ? 1 : 0;
+        meanSliceNanos += (durationNanos - meanSliceNanos) / MEAN_SAMPLE_COUNT;
         wasLastSliceSlow = durationNanos > TARGET_SLICE_NANOS;
         if (wasLastSliceSlow) {
             sliceLimit = Math.max(1, sliceLimit / 2);

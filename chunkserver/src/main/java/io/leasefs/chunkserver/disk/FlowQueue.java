@@ -14,6 +14,10 @@ final class FlowQueue {
         return tasksByFlow.isEmpty();
     }
 
+    int getFlowCount() {
+        return tasksByFlow.size();
+    }
+
     void addTask(Object flow, Runnable task) {
         tasksByFlow.computeIfAbsent(flow, _ -> new ArrayDeque<>()).add(task);
     }

@@ -1,5 +1,7 @@
 package io.leasefs.chunkserver.read;
 
+import io.leasefs.protocol.wire.Failure;
+import com.google.common.primitives.Ints;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.store.StoredReplica;
 import io.leasefs.chunkserver.volume.Volume;
@@ -23,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The reads that wait for a disk, in one queue per replica and purpose. On a disk that seeks, consecutive requests share one read.
- * A request with {@code may_refuse} is refused when its disk is slow or its queue does not move. Thread-safe.
+ * A request with {@code may_refuse} is refused when its disk is slow or its queue does not move, and one with
+ * {@code max_wait_millis} when the disk is busy, so that its reader finds the least loaded replica. Thread-safe.
  */
 final class DiskReads {
     /**
@@ -82,15 +85,36 @@ final class DiskReads {
         }
         var flow = new Flow(replica, request.getPurpose());
         if (request.getMayRefuse()) {
-            if (volume.getMonitor().isSlow()) {
+            LeaseFsException refusal = findRefusal(volume, flow, read, request.getMaxWaitMillis());
+            if (refusal != null) {
                 return CompletableFuture.supplyAsync(() -> read, loop)
-                        .thenCompose(_ -> CompletableFuture.failedFuture(createRefusal(volume)));
+                        .thenCompose(_ -> CompletableFuture.failedFuture(refusal));
             }
             scheduleCheck(volume, flow, read);
         }
         volume.failOnOutage(loop, read.result());
         queueRead(volume, flow, read);
         return read.result();
+    }
+
+    private synchronized @Nullable LeaseFsException findRefusal(Volume volume, Flow flow, Read read, int maxWaitMillis) {
+        if (volume.getMonitor().isSlow()) {
+            return createRefusal(volume);
+        }
+        ReplicaQueue queue = queues.get(flow);
+        List<Read> queuedReads = queue == null ? List.of() : queue.reads;
+        // A read that continues a queued one costs no seek.
+        if (maxWaitMillis <= 0 || (!queuedReads.isEmpty() && queuedReads.getLast().getEndOffset() == read.offset())) {
+            return null;
+        }
+        long waitMillis = volume.getScheduler().estimateWaitNanos(queuedReads.size()) / 1_000_000;
+        return waitMillis <= maxWaitMillis
+                ? null
+                : LeaseFsException.fromFailure(Failure.newBuilder()
+                        .setCode(ErrorCode.READ_REFUSED)
+                        .setMessage("the disk is busy")
+                        .setExpectedWaitMillis(Ints.saturatedCast(waitMillis))
+                        .build());
     }
 
     private synchronized void queueRead(Volume volume, Flow flow, Read read) {

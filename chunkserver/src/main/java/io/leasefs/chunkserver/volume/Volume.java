@@ -137,7 +137,8 @@ public final class Volume {
                 pendingOperations.trackTasks(writeExecutor),
                 pendingOperations.trackTasks(scheduledDisk.readExecutor()),
                 pendingOperations.trackTasks(scheduledDisk.backgroundExecutor()),
-                pendingOperations.trackTasks(scheduledDisk.destageExecutor()));
+                pendingOperations.trackTasks(scheduledDisk.destageExecutor()),
+ scheduledDisk.writeAnnouncer());
     }
 
     /** Any thread may call it. */

@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches one range below the visible length, extent by extent. If a replica fails, the next one is asked at once, and
- * if it is late, the next one gets a hedged read; the first intact response wins. When the replicas are exhausted, the
+ * if it is late, the next one gets a hedged read; the first intact response wins. A read for which a caller waits goes to the first replica
+ * whose disk is about idle, or else to the one that expects the shortest wait. When the replicas are exhausted, the
  * extent is located again, which also renews the grant, until the operation timeout. A block that already has bytes is
  * returned short instead. Confined to the group's loop.
  */
@@ -38,6 +39,9 @@ final class BlockFetch implements ClientLoop.Operation {
     private static final int MAX_CORRUPT_ROUND_COUNT = 3;
 
     private static final long LISTING_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** About the rest of one operation of a hard disk. Flash stays far below it, so its readers stay with one replica. */
+    private static final int MAX_FIRST_WAIT_MILLIS = 12;
 
     private final ReaderGroup group;
     private final EventLoop loop;
@@ -200,7 +204,14 @@ final class BlockFetch implements ClientLoop.Operation {
                 code, "cannot read file %d at offset %d: %s", reader.getFileId(), block.getEndOffset(), lastProblem);
     }
 
-    private record Source(ServerEndpoint server, int chunkIndex, long version, boolean mayRefuse) {}
+    /** @param expectedWaitMillis 0 if the server may refuse because it is busy, and otherwise what orders the unsent sources */
+    private record Source(ServerEndpoint server, int chunkIndex, long version, boolean mayRefuse, int expectedWaitMillis) {
+        static final int UNKNOWN_WAIT = Integer.MAX_VALUE;
+
+        Source withWait(boolean newMayRefuse, int waitMillis) {
+            return new Source(server, chunkIndex, version, newMayRefuse, waitMillis);
+        }
+    }
 
     /** One pass over the replicas of one extent. */
     private final class Round {
@@ -226,13 +237,17 @@ final class BlockFetch implements ClientLoop.Operation {
             servers.sort(
                     Comparator.<ServerEndpoint>comparingLong(server -> scores.getOrDefault(server.getStorageId(), 0L))
                             .thenComparingInt(server -> -group.computeProximity(server)));
-            servers.forEach(server ->
-                    sources.add(new Source(server, extent.chunkIndex(), extent.version(), servers.size() > 1)));
+            // Read-ahead stays with one replica, whose disk merges its requests.
+            boolean comparesLoad = readClass == ReadClass.DEMAND && Collections.frequency(scores.values(), 0L) > 1;
+            for (ServerEndpoint server : servers) {
+                int waitMillis = comparesLoad && scores.getOrDefault(server.getStorageId(), 0L) == 0 ? 0 : Source.UNKNOWN_WAIT;
+                sources.add(new Source(server, extent.chunkIndex(), extent.version(), servers.size() > 1, waitMillis));
+            }
             for (PartialReplica replica : extent.partialReplicas()) {
                 if (replica.getExtent().getStartOffset() <= offset
                         && offset < replica.getExtent().getEndOffset()) {
                     sources.add(
-                            new Source(replica.getEndpoint(), replica.getChunkIndex(), replica.getVersion(), false));
+                            new Source(replica.getEndpoint(), replica.getChunkIndex(), replica.getVersion(), false, Source.UNKNOWN_WAIT));
                 }
             }
         }
@@ -277,6 +292,7 @@ final class BlockFetch implements ClientLoop.Operation {
                     .setOffset(offset)
                     .setAcceptsUnverified(true)
                     .setMayRefuse(source.mayRefuse())
+                    .setMaxWaitMillis(source.expectedWaitMillis() == 0 ? MAX_FIRST_WAIT_MILLIS : 0)
                     .setMarksEndOffset(isMarkFetch ? limitOffset : 0)
                     .setLength(isMarkFetch ? Packets.MAX_PAYLOAD_BYTES : (int) (limitOffset - offset));
             queuedSources.add(source);
@@ -305,7 +321,7 @@ final class BlockFetch implements ClientLoop.Operation {
                                 public void onFailure(Failure failure) {
                                     pendingRequestCount--;
                                     if (source.mayRefuse() && failure.getCode() == ErrorCode.READ_REFUSED) {
-                                        handleRefusal(source);
+                                        handleRefusal(source, failure.getExpectedWaitMillis());
                                     } else {
                                         handleFailure(source, failure);
                                     }
@@ -326,13 +342,20 @@ final class BlockFetch implements ClientLoop.Operation {
             return request.setGrant(reader.getLayout().getGrant());
         }
 
-        /** A server whose disk is slow is asked again after the others, and then must not refuse. */
-        private void handleRefusal(Source source) {
-            group.getSuspects().recordDelay(List.of(source.server()));
+        /**
+         * A busy server is asked again after those that expect a shorter wait. One whose disk is slow is asked after all others, and then
+         * must not refuse.
+         */
+        private void handleRefusal(Source source, int waitMillis) {
+            boolean isBusy = waitMillis > 0 && source.expectedWaitMillis() == 0;
+            if (!isBusy) {
+                group.getSuspects().recordDelay(List.of(source.server()));
+            }
             if (equals(round)) {
                 sources.remove(source);
-                sources.add(new Source(source.server(), source.chunkIndex(), source.version(), false));
+                sources.add(source.withWait(isBusy, isBusy ? waitMillis : Source.UNKNOWN_WAIT));
                 requestCount--;
+                sources.subList(requestCount, sources.size()).sort(Comparator.comparingInt(Source::expectedWaitMillis));
                 readNextReplica();
             }
         }

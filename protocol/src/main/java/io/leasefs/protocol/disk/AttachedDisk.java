@@ -1,5 +1,6 @@
 package io.leasefs.protocol.disk;
 
+import java.util.function.Supplier;
 import java.util.concurrent.Executor;
 
 /**
@@ -10,20 +11,27 @@ import java.util.concurrent.Executor;
  * @param readExecutor runs readers' requests
  * @param backgroundExecutor runs deletions, bulk writes, copies and scrubbing
  * @param destageExecutor runs the tasks that free space in a journal
+ * @param writeAnnouncer states that a flush waits for a write task that is not submitted yet, so that no other task starts before it.
+ *     The caller runs the result after the submission, or when none follows.
  */
 public record AttachedDisk(
         Disk disk,
         Executor writeExecutor,
         Executor readExecutor,
         Executor backgroundExecutor,
-        Executor destageExecutor) {
+        Executor destageExecutor,
+        Supplier<Runnable> writeAnnouncer) {
     /** Destages on the background executor. */
     public AttachedDisk(Disk disk, Executor writeExecutor, Executor readExecutor, Executor backgroundExecutor) {
-        this(disk, writeExecutor, readExecutor, backgroundExecutor, backgroundExecutor);
+        this(disk, writeExecutor, readExecutor, backgroundExecutor, backgroundExecutor, () -> () -> {});
     }
 
     /** Uses one executor for all tasks. */
     public AttachedDisk(Disk disk, Executor executor) {
         this(disk, executor, executor, executor);
+    }
+
+    public AttachedDisk withDisk(Disk otherDisk) {
+        return new AttachedDisk(otherDisk, writeExecutor, readExecutor, backgroundExecutor, destageExecutor, writeAnnouncer);
     }
 }

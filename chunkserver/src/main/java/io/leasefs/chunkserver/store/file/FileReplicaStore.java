@@ -94,8 +94,7 @@ public final class FileReplicaStore implements ReplicaStore {
         this.allocator = allocator;
         this.inventory = new Inventory(device.disk(), DIRECTORY);
         this.disk = new InventoryDisk(inventory);
-        this.attachedDisk = new AttachedDisk(
-                disk, device.writeExecutor(), device.readExecutor(), device.backgroundExecutor(), device.destageExecutor());
+        this.attachedDisk = device.withDisk(disk);
         this.directorySyncer = new DirectorySyncer(loop, attachedDisk);
         this.openFilePermits = new Semaphore(maxOpenFiles);
         this.isJournaled = isJournaled;

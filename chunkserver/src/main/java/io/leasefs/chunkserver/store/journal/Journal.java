@@ -64,7 +64,7 @@ public final class Journal {
         this.ring = ring;
         this.hasLostRecords = hasLostRecords;
         this.writer = new JournalWriter(
-                loop, device.writeExecutor(), ring, descriptor, endAddress, new JournalWriter.Listener() {
+                loop, device, ring, descriptor, endAddress, new JournalWriter.Listener() {
                     @Override
                     public void onUsedBytesChange() {
                         owner.handleUsedBytesChange(Journal.this);
@@ -170,12 +170,17 @@ public final class Journal {
                 .setSerialNumber(serialNumber)
                 .setAppend(JournalAppend.newBuilder().setPosition(position).setLength(lengthBytes))
                 .build();
-        return writer.submitRecord(record, packets, isUrgent ? Priority.URGENT : Priority.DEFERRED);
+        CompletableFuture<JournalExtent> result = writer.submitRecord(record, packets, isUrgent ? Priority.URGENT : Priority.DEFERRED);
+        if (isUrgent) {
+            writer.announceBatch();
+        }
+        return result;
     }
 
     /** Makes the queued packets of a replica urgent. */
     public void promotePackets(long serialNumber) {
         writer.promoteRecords(serialNumber);
+        writer.announceBatch();
     }
 
     /** Keeps a replay from creating the replica again. Never fails: without the record it returns as after an interrupted deletion. */

@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver.store.journal;
 
+import io.leasefs.protocol.disk.AttachedDisk;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.disk.TaskAbortedException;
 import io.leasefs.chunkserver.wire.JournalBatch;
@@ -16,7 +17,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,7 +63,7 @@ final class JournalWriter {
             CompletableFuture<JournalExtent> result) {}
 
     private final EventLoop loop;
-    private final Executor executor;
+    private final AttachedDisk device;
     private final RingFile ring;
     private final long salt;
     private final long sizeBytes;
@@ -83,15 +83,18 @@ final class JournalWriter {
     private @Nullable Long blockedNanoTime;
     private @Nullable IOException failure;
 
+    /** Not null from the arrival of a flush until the next batch starts. */
+    private @Nullable Runnable announcementEnd;
+
     JournalWriter(
             EventLoop loop,
-            Executor executor,
+            AttachedDisk device,
             RingFile ring,
             JournalDescriptor descriptor,
             long endAddress,
             Listener listener) {
         this.loop = loop;
-        this.executor = executor;
+        this.device = device;
         this.ring = ring;
         this.salt = descriptor.getSalt();
         this.sizeBytes = descriptor.getSizeBytes();
@@ -152,6 +155,13 @@ final class JournalWriter {
                 request -> request.record().getSerialNumber() == serialNumber && urgentRequests.add(request));
     }
 
+    /** Keeps the device free for the next batch, for which a flush waits. */
+    void announceBatch() {
+        if (announcementEnd == null && isBusy) {
+            announcementEnd = device.writeAnnouncer().get();
+        }
+    }
+
     /** Permits the reuse of the space below {@code address}, which the data disk must have stored as the trim address. */
     void trimJournal(long address) {
         if (address > trimAddress) {
@@ -190,6 +200,15 @@ final class JournalWriter {
     }
 
     private void startBatch() {
+        Runnable end = announcementEnd;
+        announcementEnd = null;
+        fillAndWriteBatch();
+        if (end != null) {
+            end.run();
+        }
+    }
+
+    private void fillAndWriteBatch() {
         isBusy = false;
         if (failure != null) {
             failRequests(failure, List.of(controlRequests, urgentRequests, deferredRequests));
@@ -247,7 +266,7 @@ final class JournalWriter {
         sources.add(JournalFormat.encodeTrailer(encodedTable));
         DiskTasks.handleResult(
                 loop,
-                DiskTasks.submitAction(executor, loop, () -> ring.writeDurably(address, sources, hasData)),
+                DiskTasks.submitAction(device.writeExecutor(), loop, () -> ring.writeDurably(address, sources, hasData)),
                 _ -> {
                     lastBatchNanos = loop.getNanoTime() - startNanos;
                     endAddress = address + batchBytes;
@@ -268,7 +287,7 @@ final class JournalWriter {
             address += lengthBytes;
         }
         isBusy = false;
-        if (hasDueControlRequest || hasQueuedData() || failure != null) {
+        if (hasDueControlRequest || hasQueuedData() || failure != null || announcementEnd != null) {
             scheduleBatch();
         }
         listener.onUsedBytesChange();
