@@ -125,7 +125,7 @@ public final class ChunkStorageFuzzer {
         writeFile(disk.mountDisk(), path, bytes);
     }
 
-    private static void useStore(StoreFixture fixture, FuzzInput input) {
+    public static void useStore(StoreFixture fixture, FuzzInput input) {
         List<StoredReplica> inventory;
         try {
             inventory = fixture.restartStore();
@@ -182,7 +182,7 @@ public final class ChunkStorageFuzzer {
         }
     }
 
-    private static void writeFile(Disk disk, String path, byte[] bytes) throws IOException {
+    public static void writeFile(Disk disk, String path, byte[] bytes) throws IOException {
         try (DiskFile file = disk.createFile(path)) {
             file.writeBytes(0, ByteBuffer.wrap(bytes));
             file.sync();

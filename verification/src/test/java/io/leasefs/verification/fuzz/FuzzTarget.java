@@ -3,6 +3,7 @@ package io.leasefs.verification.fuzz;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import io.leasefs.chunkserver.store.journal.JournalFuzzer;
 import io.leasefs.metadata.raft.storage.RaftStorageFuzzer;
 import io.leasefs.protocol.transport.TransportFuzzer;
 import java.io.IOException;
@@ -17,6 +18,7 @@ public enum FuzzTarget {
     RAFT_LOG(RaftStorageFuzzer::runLog, 100),
     RAFT_TERM(RaftStorageFuzzer::runTermFile, 100),
     FILE_STORE(ChunkStorageFuzzer::runFileStore, 300),
+    JOURNAL(JournalFuzzer::runInput, 300),
     LOG_STORE(ChunkStorageFuzzer::runLogStore, 150),
     STATE_FILE(ChunkStorageFuzzer::runStateFile, 50),
     PACKETS(ValueFuzzer::runPackets, 2000),
