@@ -44,6 +44,7 @@ public final class BenchmarkMain {
                 PlacementCommand.class,
                 ChurnCommand.class,
                 RestartCommand.class,
+                DensityCommand.class,
                 ScaleCommand.FailoverCommand.class,
                 ScaleCommand.BackgroundCommand.class,
                 EmulateCommand.class,

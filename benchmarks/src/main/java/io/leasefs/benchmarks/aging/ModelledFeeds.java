@@ -67,7 +67,14 @@ final class ModelledFeeds {
     }
 
     void startFeeds() {
-        FLUSH_SIZES_BYTES.forEach(flushBytes -> new Feed(flushBytes).start());
+        FLUSH_SIZES_BYTES.forEach(flushBytes -> new Feed(flushBytes, chunkBytes).start());
+    }
+
+    /** The first chunks have random lengths, so that seals occur at their steady rate from the start. */
+    void startEqualFeeds(int feedCount, int flushBytes) {
+        for (int index = 0; index < feedCount; index++) {
+            new Feed(flushBytes, loop.getRandom().nextLong(chunkBytes)).start();
+        }
     }
 
     /** Makes the next packets valid, which costs a pass over their bytes. */
@@ -120,11 +127,13 @@ final class ModelledFeeds {
     /** The writer of one chunk. */
     private final class Feed implements AppendListener {
         private final int flushBytes;
+        private final long limitBytes;
         private final ArrayDeque<PendingFlush> pendingFlushes = new ArrayDeque<>();
         private @Nullable UnsealedReplica replica;
         private long endOffset;
 
-        Feed(int flushBytes) {
+        Feed(int flushBytes, long limitBytes) {
+            this.limitBytes = limitBytes;
             this.flushBytes = flushBytes;
         }
 
@@ -146,9 +155,9 @@ final class ModelledFeeds {
                 acceptedBytes += flushBytes;
                 pendingFlushes.add(new PendingFlush(loop.getNanoTime(), endOffset));
                 replica.appendPackets(packets, this);
-                if (endOffset + flushBytes / 2 > chunkBytes) {
+                if (endOffset + flushBytes / 2 > limitBytes) {
                     sealReplica(replica);
-                    new Feed(flushBytes).start();
+                    new Feed(flushBytes, chunkBytes).start();
                     return;
                 }
             }

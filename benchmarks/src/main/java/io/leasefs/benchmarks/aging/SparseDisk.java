@@ -52,6 +52,7 @@ final class SparseDisk implements Disk {
     private static final class SparseFile {
         final NavigableMap<Long, byte[]> bytesByPosition = new TreeMap<>();
         long sizeBytes;
+        long unsyncedBytes;
     }
 
     private final Map<String, Map<String, SparseFile>> directories = new HashMap<>(Map.of("", new HashMap<>()));
@@ -61,6 +62,7 @@ final class SparseDisk implements Disk {
     private KeptContent keptContent = KeptContent.METADATA;
     private @Nullable Map<SparseFile, RangeSet<Long>> cachedRanges;
     private final Set<String> cachedPaths = new HashSet<>();
+    private boolean isCachingJournal = true;
     private long usedBytes;
     private long writtenBytes;
     private long readBytes;
@@ -82,6 +84,11 @@ final class SparseDisk implements Disk {
     void setCachingReads(boolean isCaching) {
         cachedPaths.clear();
         cachedRanges = isCaching ? new HashMap<>() : null;
+    }
+
+    /** Sets whether a running process finds its journal in the page cache. */
+    void setCachingJournal(boolean isCaching) {
+        isCachingJournal = isCaching;
     }
 
     long getWrittenBytes() {
@@ -115,6 +122,13 @@ final class SparseDisk implements Disk {
             throw new NoSuchFileException(path);
         }
         return new Handle(path, file);
+    }
+
+    @Override
+    public DiskFile openUncachedFile(String path) throws IOException {
+        var handle = (Handle) openFile(path);
+        handle.isUncached = true;
+        return handle;
     }
 
     @Override
@@ -210,7 +224,7 @@ final class SparseDisk implements Disk {
         private final SparseFile file;
         private final boolean holdsPackets;
         private final boolean isJournal;
-        private long unsyncedBytes;
+        private boolean isUncached;
 
         Handle(String path, SparseFile file) {
             this.file = file;
@@ -246,8 +260,7 @@ final class SparseDisk implements Disk {
             RangeSet<Long> cache =
                     cachedRanges == null ? null : cachedRanges.computeIfAbsent(file, _ -> TreeRangeSet.create());
             Range<Long> range = Range.closedOpen(position, position + length);
-            // A running process finds its journal in the page cache.
-            if (cache == null ? !isJournal : !cache.encloses(range)) {
+            if (cache == null ? !(isJournal && isCachingJournal) : !cache.encloses(range)) {
                 readBytes += length;
                 queue.addRequest(1, length);
             }
@@ -305,7 +318,11 @@ final class SparseDisk implements Disk {
                 source.position(source.limit());
             }
             resizeFile(file, Math.max(file.sizeBytes, endPosition));
-            unsyncedBytes += endPosition - position;
+            if (isUncached) {
+                queue.addRequest(1, endPosition - position);
+            } else {
+                file.unsyncedBytes += endPosition - position;
+            }
             writtenBytes += endPosition - position;
         }
 
@@ -347,8 +364,8 @@ final class SparseDisk implements Disk {
         }
 
         private void chargeUnsyncedBytes(int operationCount) {
-            queue.addRequest(operationCount, unsyncedBytes);
-            unsyncedBytes = 0;
+            queue.addRequest(operationCount, file.unsyncedBytes);
+            file.unsyncedBytes = 0;
         }
     }
 }

@@ -1,5 +1,7 @@
 package io.leasefs.chunkserver.store.file;
 
+import java.util.HashMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -40,6 +42,7 @@ final class Backlog implements Journal.Client {
     long retainedNanoTime;
 
     private final FileReplicaStore store;
+    private final ExtentCache cache;
     private long headerAddress;
 
     /** The file has the extents below this position, but may not be synced. */
@@ -53,6 +56,7 @@ final class Backlog implements Journal.Client {
         this.replica = replica;
         this.journal = journal;
         this.tail = new JournalTail(journal, replica.file, replayed.getExtents());
+        this.cache = new ExtentCache(store.destager.cacheBudget);
         this.headerAddress = replayed.getHeaderAddress();
         this.retainedNanoTime = store.loop.getNanoTime();
         journal.addClient(this);
@@ -79,12 +83,6 @@ final class Backlog implements Journal.Client {
         return extent == null ? 0 : Math.max(0, tail.getEndPosition() - Math.max(writtenPosition, extent.position()));
     }
 
-    /** Returns whether a step would soon have to read the journal's file for its first extent. */
-    boolean isLeavingCache() {
-        JournalExtent extent = tail.findExtentFrom(writtenPosition);
-        return extent != null && journal.isLeavingCache(extent.address());
-    }
-
     CompletableFuture<Void> appendHeader(ReplicaHeader header, boolean mayUseReserve) {
         return journal.appendHeader(replica.serialNumber, header, mayUseReserve).thenAccept(address -> {
             recordRetention();
@@ -97,6 +95,9 @@ final class Backlog implements Journal.Client {
                 .thenAccept(extent -> {
                     recordRetention();
                     tail.addExtent(extent);
+                    if (!journal.isExternal()) {
+                        cache.addExtent(extent, packets);
+                    }
                     store.destager.handleAppend(this);
                 });
     }
@@ -107,11 +108,14 @@ final class Backlog implements Journal.Client {
         if (extents.isEmpty()) {
             return completedFuture(null);
         }
+        long startPosition = Math.max(writtenPosition, extents.getFirst().position());
         long endPosition = extents.getLast().getEndPosition();
+        // A flush may wait for the step. The rest of its last extent costs the next step no second read.
+        if (cache.findCopy(extents.getLast()) != null) {
+            endPosition = Math.min(endPosition, startPosition + Destager.getStepBytes(journal));
+        }
         long blockEndPosition = endPosition / Disk.BLOCK_BYTES * Disk.BLOCK_BYTES;
-        boolean hasWholeBlock =
-                blockEndPosition > Math.max(writtenPosition, extents.getFirst().position());
-        return copyExtents(extents, hasWholeBlock ? blockEndPosition : endPosition, () -> {});
+        return copyExtents(extents, blockEndPosition > startPosition ? blockEndPosition : endPosition, () -> {});
     }
 
     /** Writes all bytes below {@code endPosition}, and runs {@code lastAction} in the task of the last write. It must sync the file. */
@@ -152,6 +156,7 @@ final class Backlog implements Journal.Client {
     /** Ends the replica's use of the journal. The result never fails, and completes once a replay would ignore the replica. */
     CompletableFuture<Void> detachBacklog() {
         tail.removeExtents(Long.MAX_VALUE);
+        cache.removeExtents(Long.MAX_VALUE);
         store.destager.removeBacklog(this);
         journal.removeClient(this);
         return store.recordRelease(journal.appendRelease(replica.serialNumber));
@@ -197,6 +202,7 @@ final class Backlog implements Journal.Client {
         if (error == null) {
             step.releaseBuffers();
             writtenPosition = endPosition;
+            cache.removeExtents(endPosition);
         } else {
             TaskAbortedException.runAfterTask(DiskTasks.unwrapIoException(error), step::releaseBuffers);
             discardWrittenSteps();
@@ -222,6 +228,7 @@ final class Backlog implements Journal.Client {
     /** The buffers of one step. One task at a time uses them. */
     private final class Step {
         private final List<JournalExtent> extents;
+        private final Map<JournalExtent, byte[]> copies = new HashMap<>();
         private final boolean discardsUnreadableBlocks;
         private final List<ByteBuf> buffers = new ArrayList<>();
         private boolean isRead;
@@ -229,6 +236,7 @@ final class Backlog implements Journal.Client {
 
         Step(List<JournalExtent> extents, boolean discardsUnreadableBlocks) {
             this.extents = extents;
+            extents.forEach(extent -> copies.computeIfAbsent(extent, cache::findCopy));
             this.discardsUnreadableBlocks = discardsUnreadableBlocks;
         }
 
@@ -238,7 +246,12 @@ final class Backlog implements Journal.Client {
                 ByteBuf buffer = store.allocator.directBuffer(extent.lengthBytes(), extent.lengthBytes());
                 buffers.add(buffer.writerIndex(extent.lengthBytes()));
                 try {
-                    journal.readCachedBytes(buffer.nioBuffer(), extent.address());
+                    byte[] copy = copies.get(extent);
+                    if (copy == null) {
+                        journal.readBytes(buffer.nioBuffer(), extent.address());
+                    } else {
+                        buffer.setBytes(0, copy);
+                    }
                 } catch (IOException e) {
                     readError = e;
                     if (!discardsUnreadableBlocks) {

@@ -22,9 +22,10 @@ import org.slf4j.LoggerFactory;
  * store's loop.
  *
  * <ol>
- *   <li>A replica is synced when it retains a record in the older half of its journal, or the journal has failed.
- *   <li>A replica with a whole step of unwritten bytes gets one write, which costs one seek and no sync. So does one whose bytes
- *       are about to leave the memory of a journal on the same disk.
+ *   <li>A replica is synced when it retains a record in the older half of its journal, or the journal has failed. A journal on
+ *       the same disk retains less while it has few replicas, because a start reads all of that.
+ *   <li>A replica with a whole step of unwritten bytes gets one write, which costs one seek and no sync. So does one with half
+ *       a step while the {@link ExtentCache} is scarce.
  *   <li>A replica is synced after {@link #MAX_AGE}, as far as a tenth of the disk's time suffices. That bounds what a start replays,
  *       and what a lost journal costs.
  * </ol>
@@ -38,8 +39,10 @@ final class Destager {
     /** A flush on the same disk may wait for such a write, which takes 20 ms. */
     private static final int LOCAL_STEP_BYTES = 2 << 20;
 
-    /** Thousands of slower feeds would cost more seeks for early writes than the page cache loses. */
-    private static final int MIN_STEP_BYTES = 128 << 10;
+    /** Per replica with packets in a journal on the same disk. Its syncs then take an eighth of the time of its steps. */
+    private static final long LOCAL_RETAINED_BYTES = 16 << 20;
+
+    private static final int MIN_RETAINED_REPLICA_COUNT = 8;
 
     /** The weight of a whole step. Shorter ones weigh less, so that a fast disk runs several at once. */
     private static final int STEP_WEIGHT = 8;
@@ -59,6 +62,8 @@ final class Destager {
     /** Bounds the memory of steps, and lets one read the journal while one writes and one waits in the disk's scheduler. */
     final AsyncSemaphore bufferPermits = new AsyncSemaphore(3 * STEP_WEIGHT);
 
+    final ExtentCache.Budget cacheBudget;
+
     private final EventLoop loop;
     private final Runnable releaseListener;
     private final Set<Backlog> backlogs = new LinkedHashSet<>();
@@ -66,13 +71,15 @@ final class Destager {
     private final SequencedSet<Backlog> dueSyncs = new LinkedHashSet<>();
     private final SequencedSet<Backlog> dueSteps = new LinkedHashSet<>();
     private final Queue<Backlog> oldBacklogs = new ArrayDeque<>();
+    private long localRetainedBytes = Long.MAX_VALUE;
     private int runningSyncCount;
     private int runningStepCount;
     private boolean isAgeSyncRunning;
     private boolean isStartScheduled;
 
     /** @param releaseListener runs when a journal may have space to reuse */
-    Destager(EventLoop loop, Runnable releaseListener) {
+    Destager(EventLoop loop, int diskCount, Runnable releaseListener) {
+        this.cacheBudget = new ExtentCache.Budget(diskCount);
         this.loop = loop;
         this.releaseListener = releaseListener;
     }
@@ -115,12 +122,14 @@ final class Destager {
 
     /** Visits every replica with a backlog, so the caller runs it only a few times per second. */
     void findDueBacklogs() {
+        long writingCount = backlogs.stream().filter(backlog -> backlog.replica.hasPackets()).count();
+        localRetainedBytes = LOCAL_RETAINED_BYTES * Math.max(MIN_RETAINED_REPLICA_COUNT, writingCount);
         dueSyncs.clear();
         backlogs.stream()
-                .filter(Destager::needsSync)
+                .filter(this::needsSync)
                 .sorted(Comparator.comparingLong(Backlog::getRetainedAddress))
                 .forEachOrdered(dueSyncs::add);
-        backlogs.stream().filter(Destager::needsStep).forEachOrdered(dueSteps::add);
+        backlogs.stream().filter(this::needsStep).forEachOrdered(dueSteps::add);
         if (oldBacklogs.isEmpty()) {
             backlogs.stream()
                     .filter(this::isOld)
@@ -130,17 +139,17 @@ final class Destager {
         scheduleStart();
     }
 
-    private static boolean needsStep(Backlog backlog) {
+    private boolean needsStep(Backlog backlog) {
         long unwrittenBytes = backlog.getUnwrittenBytes();
-        return unwrittenBytes >= getStepBytes(backlog.journal)
-                || (unwrittenBytes >= MIN_STEP_BYTES && backlog.isLeavingCache());
+        return unwrittenBytes >= getStepBytes(backlog.journal) / (cacheBudget.isScarce() ? 2 : 1);
     }
 
-    private static boolean needsSync(Backlog backlog) {
+    private boolean needsSync(Backlog backlog) {
         Journal journal = backlog.journal;
+        long retainedBytes = Math.min(journal.getSizeBytes() / 2, journal.isExternal() ? Long.MAX_VALUE : localRetainedBytes);
         return journal.isFailed()
                 ? backlog.replica.needsDestaging()
-                : journal.getEndAddress() - backlog.getRetainedAddress() > journal.getSizeBytes() / 2;
+                : journal.getEndAddress() - backlog.getRetainedAddress() > retainedBytes;
     }
 
     private boolean isOld(Backlog backlog) {

@@ -99,7 +99,7 @@ public final class FileReplicaStore implements ReplicaStore {
         this.openFilePermits = new Semaphore(maxOpenFiles);
         this.isJournaled = isJournaled;
         this.spareSpace = new SpareSpace(loop, attachedDisk);
-        this.destager = new Destager(maintenanceLoop, this::trimJournals);
+        this.destager = new Destager(maintenanceLoop, journalOptions.diskCount(), this::trimJournals);
         this.journals = new JournalSet(
                 loop,
                 maintenanceLoop,

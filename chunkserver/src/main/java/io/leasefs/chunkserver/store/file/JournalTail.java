@@ -44,12 +44,6 @@ final class JournalTail {
         return extents.isEmpty() ? null : extents.getFirst();
     }
 
-    /** Returns the extent with the byte at {@code position}, or else the next one. */
-    synchronized @Nullable JournalExtent findExtentFrom(long position) {
-        int index = findIndex(position);
-        return index < extents.size() ? extents.get(index) : null;
-    }
-
     /** Returns 0 if there is no extent. */
     synchronized long getEndPosition() {
         return extents.isEmpty() ? 0 : extents.getLast().getEndPosition();

@@ -114,6 +114,10 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
         return store;
     }
 
+    boolean hasPackets() {
+        return getDurable().getEndOffset() > 0;
+    }
+
     /** Returns whether no operation on the file is running. */
     boolean isIdle() {
         return fileOperations.isIdle();

@@ -129,19 +129,6 @@ public final class Journal {
         ring.readBytes(target, address);
     }
 
-    /** Does what {@link #readBytes} does, but may return a copy in memory, which shows no damage of the device. */
-    public void readCachedBytes(ByteBuffer target, long address) throws IOException {
-        ring.readCachedBytes(target, address);
-    }
-
-    /** Returns whether {@code address} is in the oldest quarter of that copy. */
-    public boolean isLeavingCache(long address) {
-        long ageBytes = getEndAddress() - address;
-        return !isExternal()
-                && ageBytes > RecentBytes.MAX_CAPACITY_BYTES / 4 * 3
-                && ageBytes < RecentBytes.MAX_CAPACITY_BYTES;
-    }
-
     public void addClient(Client client) {
         clients.add(client);
     }

@@ -65,9 +65,11 @@ final class JournalFormat {
     /** Returns null unless {@code bytes} is a result of {@link #encodeTable}. */
     static @Nullable JournalBatch decodeTable(long salt, ByteBuffer bytes) {
         try {
-            return bytes.getInt(0) == computeChecksum(salt, bytes)
-                    ? JournalBatch.parseFrom(bytes.slice(PREFIX_BYTES, bytes.limit() - PREFIX_BYTES))
-                    : null;
+            if (bytes.getInt(0) != computeChecksum(salt, bytes)) {
+                return null;
+            }
+            JournalBatch batch = JournalBatch.parseFrom(bytes.slice(PREFIX_BYTES, bytes.limit() - PREFIX_BYTES));
+            return batch.getRecordsList().stream().allMatch(JournalFormat::hasValidRange) ? batch : null;
         } catch (InvalidProtocolBufferException _) {
             return null;
         }
@@ -99,6 +101,16 @@ final class JournalFormat {
                 header.getAttempt(),
                 header.getPipelineId(),
                 header.getIsFenced());
+    }
+
+    /** Returns whether sums of a few such values stay positive. */
+    static boolean isValidPosition(long position) {
+        return position >= 0 && position < 1L << 60;
+    }
+
+    private static boolean hasValidRange(JournalRecord record) {
+        int lengthBytes = record.getAppend().getLength();
+        return isValidPosition(record.getAppend().getPosition()) && lengthBytes >= 0 && lengthBytes <= Journal.MAX_BATCH_BYTES;
     }
 
     private static ByteBuffer rotateBytes(ByteBuffer bytes, int firstIndex) {

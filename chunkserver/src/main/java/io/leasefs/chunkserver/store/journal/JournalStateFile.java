@@ -1,5 +1,7 @@
 package io.leasefs.chunkserver.store.journal;
 
+import io.leasefs.chunkserver.wire.JournalDescriptor;
+import java.util.stream.LongStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.leasefs.chunkserver.wire.JournalState;
 import io.leasefs.protocol.Crc32c;
@@ -87,10 +89,17 @@ final class JournalStateFile {
             return null;
         }
         try {
-            return JournalState.parseFrom(slot.slice(PREFIX_BYTES, lengthBytes));
+            JournalState state = JournalState.parseFrom(slot.slice(PREFIX_BYTES, lengthBytes));
+            return state.getJournalsList().stream().allMatch(JournalStateFile::isValid) ? state : null;
         } catch (InvalidProtocolBufferException _) {
             return null;
         }
+    }
+
+    private static boolean isValid(JournalDescriptor journal) {
+        return journal.getSizeBytes() >= Journal.MIN_SIZE_BYTES
+                && LongStream.of(journal.getSizeBytes(), journal.getTrimAddress(), journal.getSyncedAddress())
+                        .allMatch(value -> JournalFormat.isValidPosition(value) && value % Disk.BLOCK_BYTES == 0);
     }
 
     private static int computeChecksum(ByteBuffer slot) {

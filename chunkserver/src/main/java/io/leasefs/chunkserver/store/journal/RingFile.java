@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The file of one journal, addressed modulo its size. It grows during its first pass, and is then only overwritten, so that a sync
@@ -31,7 +30,6 @@ final class RingFile implements Closeable {
     private final String path;
     private final long sizeBytes;
     private final DiskFile file;
-    private final @Nullable RecentBytes recentBytes;
     private long allocatedBytes;
 
     private RingFile(Disk disk, JournalDescriptor descriptor, DiskFile file) {
@@ -39,7 +37,6 @@ final class RingFile implements Closeable {
         this.path = formatPath(descriptor);
         this.sizeBytes = descriptor.getSizeBytes();
         this.file = file;
-        this.recentBytes = descriptor.getIsExternal() ? null : new RecentBytes(sizeBytes);
     }
 
     static String formatPath(JournalDescriptor descriptor) {
@@ -107,13 +104,6 @@ final class RingFile implements Closeable {
         }
     }
 
-    /** Does what {@link #readBytes} does, from memory if possible. */
-    void readCachedBytes(ByteBuffer target, long address) throws IOException {
-        if (recentBytes == null || !recentBytes.tryReadBytes(target, address)) {
-            readBytes(target, address);
-        }
-    }
-
     /** @param keepsHeadroom false for records that may use the headroom of a full disk */
     void writeDurably(long address, List<ByteBuffer> sources, boolean keepsHeadroom) throws IOException {
         long position = address % sizeBytes;
@@ -143,9 +133,6 @@ final class RingFile implements Closeable {
             throw new IOException("sync failed: " + e.getMessage(), e);
         }
         allocatedBytes = Math.max(allocatedBytes, endPosition);
-        if (recentBytes != null) {
-            recentBytes.addBatch(address, sources);
-        }
     }
 
     /** Throws if the file was deleted or moved. The open handle would still accept writes that no replay can find. */

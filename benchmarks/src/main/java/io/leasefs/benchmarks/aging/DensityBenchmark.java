@@ -1,0 +1,80 @@
+package io.leasefs.benchmarks.aging;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.leasefs.benchmarks.measurement.Report;
+import io.leasefs.benchmarks.measurement.WaitSummary;
+import io.leasefs.chunkserver.store.JournalStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+
+/** Runs many equal feeds and 20 MB/s of reads on a modelled hard disk of 24 TB, which has its own journal. */
+public record DensityBenchmark(int replicaCount, long flushBytes, Duration duration, boolean cachesJournal, long seed) {
+    private static final long CAPACITY_BYTES = 24_000_000_000_000L;
+    private static final int CHUNK_BYTES = 64 << 20;
+    private static final int PERIOD_COUNT = 6;
+
+    /** The store is in a steady state if {@code journalFraction} and {@code backlogBytes} stop growing. */
+    public record Period(WaitSummary flushWaits, double busyFraction, double journalFraction, long backlogBytes) {
+        String formatRow() {
+            return String.format(
+                    Locale.ROOT,
+                    "%7.0f %7.0f %7.0f %5.0f%% %7.0f%% %11d",
+                    flushWaits.p50Millis(),
+                    flushWaits.p99Millis(),
+                    flushWaits.maxMillis(),
+                    100 * busyFraction,
+                    100 * journalFraction,
+                    backlogBytes / 1_000_000);
+        }
+    }
+
+    /** The result of a run. */
+    public record DensityReport(List<Period> periods, List<String> errors) implements Report {
+        @Override
+        public String formatText() {
+            return "    p50     p99   worst   busy  journal  backlog MB\n"
+                    + periods.stream().map(Period::formatRow).collect(Collectors.joining("\n"));
+        }
+    }
+
+    public DensityBenchmark {
+        checkArgument(replicaCount > 0, "--replicas must be positive, got %s", replicaCount);
+        checkArgument(flushBytes > 0 && flushBytes <= 4 << 20, "--flush-size must be 1 to 4MiB, got %s bytes", flushBytes);
+        checkArgument(duration.isPositive(), "--duration must be positive, got %s", duration);
+    }
+
+    /** The run ends early if the journal is nearly full, because a cluster's writers then leave the disk. */
+    public DensityReport runBenchmark() throws IOException {
+        ModelledServer server = ModelledServer.formatServer(CAPACITY_BYTES, seed);
+        server.disk().setCachingJournal(cachesJournal);
+        var feeds = new ModelledFeeds(server, CHUNK_BYTES, (_, _) -> {});
+        feeds.enableChecksums();
+        feeds.startEqualFeeds(replicaCount, (int) flushBytes);
+        AgingBenchmark.scheduleRead(server);
+        List<Period> periods = new ArrayList<>();
+        JournalStatus status = server.store().describeJournal();
+        while (periods.size() < PERIOD_COUNT && !status.isNearlyFull()) {
+            long startNanos = server.loop().getNanoTime();
+            long startBusyNanos = server.queue().getBusyNanos();
+            long elapsedNanos = 0;
+            while (elapsedNanos < duration.toNanos() / PERIOD_COUNT && !status.isNearlyFull()) {
+                server.loop().runFor(Duration.ofSeconds(1));
+                status = server.store().describeJournal();
+                elapsedNanos = server.loop().getNanoTime() - startNanos;
+            }
+            periods.add(new Period(
+                    feeds.takeWaits(),
+                    (double) (server.queue().getBusyNanos() - startBusyNanos) / elapsedNanos,
+                    (double) status.usedBytes() / status.sizeBytes(),
+                    status.backlogBytes()));
+        }
+        long endSeconds = Duration.ofNanos(server.loop().getNanoTime()).toSeconds();
+        return new DensityReport(
+                periods, status.isNearlyFull() ? List.of("the journal was nearly full after " + endSeconds + " s") : List.of());
+    }
+}
