@@ -6,6 +6,7 @@
 // A direct write of a replica's file is served at once, with a seek unless it continues the previous request. Other writes are charged at the next sync.
 // HARD_DISK_OVERWRITE_SEEKS, if set, is the number of seeks in the sync of a journal, which is overwritten after its first pass.
 // HARD_DISK_CACHES_JOURNAL, if set, makes the reads of a journal on the hard disk free, as the page cache does for bytes that were just written.
+// HARD_DISK_SHARES_COMMITS, if set, charges a seek for sync_file_range. A later sync of that file is then free if another sync has preceded it, as on ext4.
 // JOURNAL_DISK_DIRECTORY, if set, is the directory of an SSD with a queue of its own, on which a sync costs 0.5 ms.
 // JOURNAL_DISK_BYTES_PER_MICRO is the rate of its reads and writes together, by default 500.
 // HARD_DISK_COUNTER, if set, names a file with three native 64-bit sums: the hard disk's written bytes, its busy nanoseconds, and those of the SSD.
@@ -34,7 +35,9 @@ enum { JOURNAL_DISK_SYNC_NANOS = 500000 };
 enum file_kind { UNMODELLED, ON_JOURNAL_DISK, LOCAL_JOURNAL, LOG_SEGMENT, OTHER_FILE };
 
 static const char *directory, *journal_directory;
-static bool caches_journal;
+static bool caches_journal, shares_commits;
+// By inode number: sync_count at the file's sync_file_range plus 1, or 0.
+static atomic_long sync_count, writeback_marks[1 << 16];
 static long overwrite_seek_count = SEEKS_PER_SYNC, journal_bytes_per_micro = 500;
 static atomic_long journal_queue_end_nanos, journal_dirty_bytes, sequential_position = -1;
 static const volatile unsigned char *seek_factor;
@@ -51,6 +54,7 @@ __attribute__((constructor)) static void attach_disk(void) {
     close(control);
     journal_directory = getenv("JOURNAL_DISK_DIRECTORY");
     caches_journal = getenv("HARD_DISK_CACHES_JOURNAL");
+    shares_commits = getenv("HARD_DISK_SHARES_COMMITS");
     if (getenv("HARD_DISK_OVERWRITE_SEEKS")) overwrite_seek_count = atol(getenv("HARD_DISK_OVERWRITE_SEEKS"));
     if (getenv("JOURNAL_DISK_BYTES_PER_MICRO")) journal_bytes_per_micro = atol(getenv("JOURNAL_DISK_BYTES_PER_MICRO"));
     const char *counter_path = getenv("HARD_DISK_COUNTER");
@@ -130,10 +134,28 @@ static void charge_write(int file, enum file_kind kind, long byte_count, long po
     }
 }
 
+static atomic_long *get_writeback_mark(int file) {
+    struct stat status;
+    if (fstat(file, &status)) err(2, "fstat");
+    return &writeback_marks[status.st_ino & 0xFFFF];
+}
+
+static void charge_writeback(int file, enum file_kind kind, long unused_count, long unused_position) {
+    if (shares_commits && kind == OTHER_FILE) {
+        serve_request(1, atomic_exchange(&dirty_bytes, 0), -1);
+        *get_writeback_mark(file) = sync_count + 1;
+    }
+}
+
 static void charge_sync(int file, enum file_kind kind, long unused_count, long unused_position) {
     if (kind == ON_JOURNAL_DISK) {
         serve_journal_request(JOURNAL_DISK_SYNC_NANOS, atomic_exchange(&journal_dirty_bytes, 0));
         return;
+    }
+    if (shares_commits && kind == OTHER_FILE) {
+        long mark = atomic_exchange(get_writeback_mark(file), 0);
+        if (mark > 0 && mark <= sync_count) return;
+        sync_count++;
     }
     serve_request(kind == LOCAL_JOURNAL ? overwrite_seek_count : SEEKS_PER_SYNC, atomic_exchange(&dirty_bytes, 0), -1);
 }
@@ -153,6 +175,7 @@ static void charge_sync(int file, enum file_kind kind, long unused_count, long u
 INTERCEPT(ssize_t, pread64, charge_read, at, (int file, void *bytes, size_t size, off64_t at), (file, bytes, size, at))
 INTERCEPT(ssize_t, pwrite64, charge_write, at, (int file, const void *bytes, size_t size, off64_t at), (file, bytes, size, at))
 INTERCEPT(ssize_t, writev, charge_write, 0, (int file, const struct iovec *parts, int count), (file, parts, count))
+INTERCEPT(int, sync_file_range, charge_writeback, 0, (int file, off64_t at, off64_t size, unsigned flags), (file, at, size, flags))
 INTERCEPT(int, fsync, charge_sync, 0, (int file), (file))
 INTERCEPT(int, fdatasync, charge_sync, 0, (int file), (file))
 

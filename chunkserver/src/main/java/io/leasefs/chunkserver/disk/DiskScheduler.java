@@ -40,6 +40,7 @@ public final class DiskScheduler {
     /** On a hard disk with 3.6 feeds, a slice between any two writes raises the flushes' p99 by half. See journal/disk-scheduler.md. */
     private static final int MAX_CONSECUTIVE_WRITE_COUNT = 3;
 
+    private static final long MIN_SEEK_NANOS = Duration.ofMillis(1).toNanos();
     private static final int MEAN_SAMPLE_COUNT = 8;
     private static final int READS_PER_BACKGROUND_SLICE = 2;
     private static final int URGENT_READS_PER_COPY_READ = 3;
@@ -62,6 +63,10 @@ public final class DiskScheduler {
     private int pendingDestageCount;
     private int announcedWriteCount;
     private int consecutiveWriteCount;
+
+    /** The time of the slices since the last write has ended. */
+    private long turnNanos;
+
     private long meanSliceNanos;
     private long lastSliceNanoTime;
     private long lastWriteNanos;
@@ -155,6 +160,7 @@ public final class DiskScheduler {
 
     private synchronized void finishWrite() {
         runningWriteCount--;
+        turnNanos = 0;
         consecutiveWriteCount = hasQueuedSlice() ? consecutiveWriteCount + 1 : 0;
         startSlices(true);
     }
@@ -241,6 +247,7 @@ public final class DiskScheduler {
     private synchronized void finishSlice(long durationNanos, boolean isDestage) {
         destagePauseNanos = isDestage ? durationNanos / DESTAGE_TIME_RATIO : destagePauseNanos - durationNanos;
         runningSliceCount--;
+        turnNanos += durationNanos;
         pendingDestageCount -= isDestage ? 1 : 0;
         meanSliceNanos += (durationNanos - meanSliceNanos) / MEAN_SAMPLE_COUNT;
         wasLastSliceSlow = durationNanos > TARGET_SLICE_NANOS;
@@ -251,6 +258,7 @@ public final class DiskScheduler {
             sliceLimit = Math.min(MAX_SLICE_COUNT, sliceLimit + 1);
             fastSliceCount = 0;
         }
-        startSlices(false);
+        // A slice that the page cache has served does not use up the turn between two writes.
+        startSlices(isDestage && durationNanos < MIN_SEEK_NANOS && turnNanos < TARGET_SLICE_NANOS);
     }
 }

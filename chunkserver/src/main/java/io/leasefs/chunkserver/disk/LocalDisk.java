@@ -89,6 +89,11 @@ public final class LocalDisk implements Disk {
     }
 
     @Override
+    public void startWriteback(String path) {
+        NativeFiles.startWriteback(rootDirectory.resolve(path));
+    }
+
+    @Override
     public void dropCleanPages(String path) {
         NativeFiles.dropCleanPages(rootDirectory.resolve(path));
     }

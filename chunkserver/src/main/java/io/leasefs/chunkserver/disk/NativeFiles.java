@@ -16,12 +16,17 @@ final class NativeFiles {
     private static final int O_RDONLY = 0;
     private static final int O_WRONLY = 1;
     private static final int POSIX_FADV_DONTNEED = 4;
+    private static final int SYNC_FILE_RANGE_WRITE = 2;
     private static final MethodHandle OPEN =
             findFunction("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT), Linker.Option.firstVariadicArg(2));
     private static final MethodHandle DROP_PAGES = MethodHandles.insertArguments(
             findFunction("posix_fadvise", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT)),
             3,
             POSIX_FADV_DONTNEED);
+    private static final MethodHandle WRITE_PAGES = MethodHandles.insertArguments(
+            findFunction("sync_file_range", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT)),
+            3,
+            SYNC_FILE_RANGE_WRITE);
     private static final MethodHandle ALLOCATE =
             findFunction("posix_fallocate", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG));
     private static final MethodHandle CLOSE = findFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
@@ -30,6 +35,10 @@ final class NativeFiles {
 
     static void dropCleanPages(Path path) {
         callOnRange(DROP_PAGES, path, O_RDONLY, 0, 0);
+    }
+
+    static void startWriteback(Path path) {
+        callOnRange(WRITE_PAGES, path, O_WRONLY, 0, 0);
     }
 
     /** Extends the file by blocks that it does not write. Its size shows how many the file system had. */

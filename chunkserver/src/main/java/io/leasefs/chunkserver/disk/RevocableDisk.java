@@ -69,6 +69,11 @@ public final class RevocableDisk implements Disk {
     }
 
     @Override
+    public void startWriteback(String path) throws IOException {
+        runAction(() -> disk.startWriteback(path));
+    }
+
+    @Override
     public void dropCleanPages(String path) throws IOException {
         runAction(() -> disk.dropCleanPages(path));
     }

@@ -51,6 +51,12 @@ public interface Disk {
      */
     default void dropCleanPages(String path) throws IOException {}
 
+    /**
+     * Starts to write a file's cached pages to the device. A file system then needs one commit for the syncs of all files that were
+     * started before the first of them. Has no effect if the file cannot be opened.
+     */
+    default void startWriteback(String path) throws IOException {}
+
     /** Atomically renames a file within its directory, and replaces any file at {@code targetPath}. */
     void renameFile(String sourcePath, String targetPath) throws IOException;
 

@@ -118,7 +118,7 @@ final class Backlog implements Journal.Client {
         return copyExtents(extents, blockEndPosition > startPosition ? blockEndPosition : endPosition, () -> {});
     }
 
-    /** Writes all bytes below {@code endPosition}, and runs {@code lastAction} in the task of the last write. It must sync the file. */
+    /** Writes all bytes below {@code endPosition}, and runs {@code lastAction} in the task of the last write. A sync must follow. */
     CompletableFuture<Void> writeSteps(long endPosition, DiskTasks.Action lastAction) {
         List<JournalExtent> extents = writtenPosition < endPosition ? listStepExtents() : List.of();
         long stepEndPosition =

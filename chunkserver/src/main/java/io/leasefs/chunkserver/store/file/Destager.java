@@ -24,8 +24,7 @@ import org.slf4j.LoggerFactory;
  * <ol>
  *   <li>A replica is synced when it retains a record in the older half of its journal, or the journal has failed. A journal on
  *       the same disk retains less while it has few replicas, because a start reads all of that.
- *   <li>A replica with a whole step of unwritten bytes gets one write, which costs one seek and no sync. So does one with half
- *       a step while the {@link ExtentCache} is scarce.
+ *   <li>A replica with a whole step of unwritten bytes gets one write, which costs one seek and no sync.
  *   <li>A replica is synced after {@link #MAX_AGE}, as far as a tenth of the disk's time suffices. That bounds what a start replays,
  *       and what a lost journal costs.
  * </ol>
@@ -129,7 +128,7 @@ final class Destager {
                 .filter(this::needsSync)
                 .sorted(Comparator.comparingLong(Backlog::getRetainedAddress))
                 .forEachOrdered(dueSyncs::add);
-        backlogs.stream().filter(this::needsStep).forEachOrdered(dueSteps::add);
+        backlogs.stream().filter(Destager::needsStep).forEachOrdered(dueSteps::add);
         if (oldBacklogs.isEmpty()) {
             backlogs.stream()
                     .filter(this::isOld)
@@ -139,9 +138,8 @@ final class Destager {
         scheduleStart();
     }
 
-    private boolean needsStep(Backlog backlog) {
-        long unwrittenBytes = backlog.getUnwrittenBytes();
-        return unwrittenBytes >= getStepBytes(backlog.journal) / (cacheBudget.isScarce() ? 2 : 1);
+    private static boolean needsStep(Backlog backlog) {
+        return backlog.getUnwrittenBytes() >= getStepBytes(backlog.journal);
     }
 
     private boolean needsSync(Backlog backlog) {

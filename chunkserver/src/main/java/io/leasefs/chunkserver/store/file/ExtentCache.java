@@ -23,10 +23,6 @@ final class ExtentCache {
         Budget(int diskCount) {
             capacityBytes = Math.min(SERVER_BYTES, Runtime.getRuntime().maxMemory() / HEAP_DIVISOR) / diskCount;
         }
-
-        boolean isScarce() {
-            return usedBytes > capacityBytes / 4 * 3;
-        }
     }
 
     private final Budget budget;

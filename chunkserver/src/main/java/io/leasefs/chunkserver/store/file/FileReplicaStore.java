@@ -45,6 +45,7 @@ public final class FileReplicaStore implements ReplicaStore {
     public static final String DIRECTORY = ReplicaFileName.DIRECTORY;
 
     private static final int INDEX_CACHE_BYTES = 16 << 20;
+    private static final int MAX_SHORT_SEAL_COUNT = 32;
     private static final long MIN_DELETE_RETRY_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long MAX_DELETE_RETRY_NANOS = Duration.ofHours(1).toNanos();
 
@@ -57,6 +58,7 @@ public final class FileReplicaStore implements ReplicaStore {
     final JournalSet journals;
     final Destager destager;
     final SpareSpace spareSpace;
+    final AsyncSemaphore shortSealPermits = new AsyncSemaphore(MAX_SHORT_SEAL_COUNT);
 
     /** One permit per file that may stay open between appends. Nothing waits for a permit. */
     final Semaphore openFilePermits;

@@ -66,6 +66,10 @@ final class ReplicaFile {
         }
     }
 
+    synchronized void startWriteback() throws IOException {
+        disk.startWriteback(getPath());
+    }
+
     void syncFile() throws IOException {
         try (DiskFile file = openFile()) {
             file.sync();

@@ -97,8 +97,8 @@ final class SealedReplicaFile implements SealedReplica {
 
     @Override
     public ByteBuf readPackets(long offset, int length) throws IOException {
-        try (PacketReader reader = openReader()) {
-            PacketIndex index = store.indexCache.getIfPresent(serialNumber);
+        PacketIndex index = store.indexCache.getIfPresent(serialNumber);
+        try (PacketReader reader = index == null ? preloadShortFile(openReader()) : openReader()) {
             try {
                 return reader.readPackets(
                         index != null ? index : loadIndex(reader).packets(), offset, length);
@@ -166,6 +166,17 @@ final class SealedReplicaFile implements SealedReplica {
         }
         store.indexCache.put(serialNumber, index);
         return new LoadedIndex(index, bounds);
+    }
+
+    /** Lets one read of the disk fetch both the index and the packets. */
+    private static PacketReader preloadShortFile(PacketReader reader) {
+        return new PacketReader(
+                reader.allocator(),
+                new PreloadedFile(reader.file()),
+                reader.chunkId(),
+                reader.packetEpoch(),
+                reader.tagKey(),
+                reader.failedBlocks());
     }
 
     private synchronized PacketReader openReader() throws IOException {

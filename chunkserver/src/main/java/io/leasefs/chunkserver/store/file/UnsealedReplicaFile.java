@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver.store.file;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -52,6 +53,9 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
 
     /** The interval on a disk whose journal is elsewhere, so that only reads wait. */
     private static final int MAX_UNSYNCED_COPY_BYTES_WITHOUT_FLUSHES = 16 << 20;
+
+    /** The seal of a shorter replica takes its sync's time, and little else. */
+    private static final int MAX_SHORT_BYTES = 256 << 10;
 
     final long serialNumber;
     final ReplicaFile file;
@@ -242,22 +246,15 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
                 : appendHeader(current, newHeader, true).exceptionallyCompose(_ -> storeHeaderInName(newHeader));
     }
 
+    /** The short replicas of a burst yield to the feeds' steps and to flushes, and their syncs share a commit of the file system. */
     @Override
     protected CompletableFuture<SealedReplica> storeSeal(PacketIndex sealedIndex) {
+        boolean isShort = sealedIndex.packetBytes() < MAX_SHORT_BYTES;
         file.announceChange(new ReplicaFileName(Kind.SEALED, serialNumber, getHeader()));
-        DiskTasks.Action seal = () -> {
-            Backlog current = backlog;
-            if (current != null) {
-                current.checkExtentsIntact();
-            }
-            var sealedName = new ReplicaFileName(
-                    Kind.SEALED, serialNumber, getHeader(), tryAppendFooter(sealedIndex) ? null : sealedIndex.extent());
-            store.spareSpace.runWrite(0, () -> file.storeName(sealedName));
-            name = sealedName;
-        };
-        return runFileOperation(() -> (backlog == null
-                        ? DiskTasks.submitAction(store.attachedDisk.backgroundExecutor(), store.loop, seal)
-                        : backlog.writeSteps(sealedIndex.packetBytes(), seal))
+        announceCreation();
+        return runFileOperation(() -> (isShort
+                        ? store.shortSealPermits.runOperation(1, () -> writeSeal(sealedIndex, true))
+                        : writeSeal(sealedIndex, false))
                 .thenCompose(_ -> store.directorySyncer.syncDirectoryLater())
                 .thenApply(_ -> {
                     DiskTasks.handleCompletion(store.loop, detachBacklog(), () -> {});
@@ -467,18 +464,59 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
         });
     }
 
+    private CompletableFuture<Void> writeSeal(PacketIndex sealedIndex, boolean isShort) {
+        Backlog current = backlog;
+        var hasFooter = new AtomicBoolean();
+        DiskTasks.Action write = () -> {
+            if (current != null) {
+                current.checkExtentsIntact();
+            }
+            hasFooter.set(tryWriteFooter(sealedIndex));
+            file.startWriteback();
+        };
+        DiskTasks.Action install = () -> {
+            try (DiskFile openFile = file.openFile()) {
+                // This writes nothing, but removes the footer after a failed sync.
+                openFile.appendDurably(sealedIndex.packetBytes());
+            }
+            var sealedName =
+                    new ReplicaFileName(Kind.SEALED, serialNumber, getHeader(), hasFooter.get() ? null : sealedIndex.extent());
+            store.spareSpace.runWrite(0, () -> file.storeName(sealedName));
+            name = sealedName;
+        };
+        if (current == null) {
+            return DiskTasks.submitAction(store.attachedDisk.backgroundExecutor(), store.loop, () -> {
+                write.run();
+                install.run();
+            });
+        }
+        long retainedBytes = current.journal.getEndAddress() - current.getRetainedAddress();
+        Executor executor = isShort && retainedBytes < current.journal.getSizeBytes() / 4
+                ? store.attachedDisk.backgroundExecutor()
+                : store.attachedDisk.destageExecutor();
+        return current.writeSteps(sealedIndex.packetBytes(), write)
+                .thenCompose(_ -> DiskTasks.submitAction(executor, store.loop, install))
+                .whenComplete((_, error) -> {
+                    if (error != null) {
+                        current.discardWrittenSteps();
+                    }
+                });
+    }
+
     /** Returns false if the disk is full. The file then ends with its last packet. */
-    private boolean tryAppendFooter(PacketIndex sealedIndex) throws IOException {
+    private boolean tryWriteFooter(PacketIndex sealedIndex) throws IOException {
         try (DiskFile openFile = file.openFile()) {
             openFile.truncate(sealedIndex.packetBytes());
             try {
-                openFile.appendDurably(
+                openFile.writeBytes(
                         sealedIndex.packetBytes(), IndexFooter.encodeFooter(getChunkId(), getVersion(), sealedIndex));
                 return true;
-            } catch (DiskFullException _) {
+            } catch (IOException e) {
                 openFile.truncate(sealedIndex.packetBytes());
-                openFile.sync();
-                return false;
+                if (e instanceof DiskFullException) {
+                    return false;
+                }
+                throw e;
             }
         }
     }

@@ -87,6 +87,11 @@ public final class InventoryDisk implements Disk {
     }
 
     @Override
+    public void startWriteback(String path) throws IOException {
+        disk.startWriteback(path);
+    }
+
+    @Override
     public void dropCleanPages(String path) throws IOException {
         disk.dropCleanPages(path);
     }

@@ -8,6 +8,9 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
  *
  * <p>The interval grows with the number of replicas that were continued in the last second. A few streams that each
  * wait for their own sync, and files that are written in one piece, are therefore not delayed.
+ *
+ * <p>Consecutive syncs take most of a hard disk's time. A journal on that disk therefore also pauses between them while it is filling up,
+ * so that destaging can catch up.
  */
 final class CommitPacer {
     private static final long PERIOD_NANOS = 1_000_000_000;
@@ -15,14 +18,21 @@ final class CommitPacer {
     private static final long INTERVAL_NANOS_PER_STREAM = 16_000;
     private static final long MAX_INTERVAL_NANOS = 10_000_000;
 
+    private static final double MIN_PAUSE_FILL = 0.64;
+    private static final double MAX_PAUSE_FILL = 0.8;
+    private static final int MAX_PAUSE_FACTOR = 4;
+    private static final long MAX_PAUSE_NANOS = 100_000_000;
+
     private final LongOpenHashSet continuedSerialNumbers = new LongOpenHashSet();
     private long periodStartNanos;
     private long lastBatchNanos;
     private long intervalNanos;
+    private long pauseEndNanos;
 
     CommitPacer(long nowNanos) {
         periodStartNanos = nowNanos;
         lastBatchNanos = nowNanos;
+        pauseEndNanos = nowNanos;
     }
 
     /** Records an append to a replica that has packets already. */
@@ -40,8 +50,14 @@ final class CommitPacer {
         }
     }
 
+    /** Records the end of a batch of a journal on the data disk, of which {@code usedFraction} cannot be reused. */
+    void recordLocalBatchEnd(long nowNanos, double usedFraction) {
+        double pressure = Math.clamp((usedFraction - MIN_PAUSE_FILL) / (MAX_PAUSE_FILL - MIN_PAUSE_FILL), 0, 1);
+        pauseEndNanos = nowNanos + (long) (pressure * Math.min(MAX_PAUSE_FACTOR * (nowNanos - lastBatchNanos), MAX_PAUSE_NANOS));
+    }
+
     /** Returns how long the next batch should still wait, or a value of at most 0. */
     long computeDelayNanos(long nowNanos) {
-        return lastBatchNanos + intervalNanos - nowNanos;
+        return Math.max(lastBatchNanos + intervalNanos - nowNanos, pauseEndNanos - nowNanos);
     }
 }

@@ -67,6 +67,7 @@ final class JournalWriter {
     private final RingFile ring;
     private final long salt;
     private final long sizeBytes;
+    private final boolean isExternal;
     private final Listener listener;
     private final CommitPacer pacer;
     private final Deque<Request> controlRequests = new ArrayDeque<>();
@@ -96,6 +97,7 @@ final class JournalWriter {
         this.loop = loop;
         this.device = device;
         this.ring = ring;
+        this.isExternal = descriptor.getIsExternal();
         this.salt = descriptor.getSalt();
         this.sizeBytes = descriptor.getSizeBytes();
         this.trimAddress = descriptor.getTrimAddress();
@@ -270,6 +272,10 @@ final class JournalWriter {
                 _ -> {
                     lastBatchNanos = loop.getNanoTime() - startNanos;
                     endAddress = address + batchBytes;
+                    // A pause after a full batch would limit the rate of the journal itself.
+                    if (!isExternal && batchBytes < Journal.MAX_BATCH_BYTES / 2) {
+                        pacer.recordLocalBatchEnd(loop.getNanoTime(), (double) (endAddress - trimAddress) / sizeBytes);
+                    }
                     completeBatch(requests, address, payloadAddress);
                 },
                 error -> failBatch(requests, hasData, error));
