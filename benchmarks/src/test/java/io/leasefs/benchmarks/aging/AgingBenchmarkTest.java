@@ -1,5 +1,6 @@
 package io.leasefs.benchmarks.aging;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.benchmarks.aging.AgingReport.Period;
@@ -25,6 +26,15 @@ final class AgingBenchmarkTest {
         assertThat(periods.getLast().flushWaits().p99Millis())
                 .isLessThan(1.25 * periods.getFirst().flushWaits().p99Millis());
         assertThat(periods.getLast().writeAmplification()).isBetween(1.0, 2.1);
+    }
+
+    @Test
+    void backlogOfManySlowFeedsStopsGrowing() throws IOException {
+        DensityBenchmark.DensityReport report =
+                new DensityBenchmark(300, 16 << 10, Duration.ofMinutes(6), true, 1).runBenchmark();
+
+        assertThat(report.errors()).isEmpty();
+        assertThat(report.periods().getLast().backlogBytes()).isLessThan(300 * (2L << 20));
     }
 
     @Test

@@ -249,7 +249,7 @@ public final class DiskScheduler {
         runningSliceCount--;
         turnNanos += durationNanos;
         pendingDestageCount -= isDestage ? 1 : 0;
-        meanSliceNanos += (durationNanos - meanSliceNanos) / MEAN_SAMPLE_COUNT;
+        meanSliceNanos += (durationNanos - meanSliceNanos) / (durationNanos > 4 * meanSliceNanos ? 2 : MEAN_SAMPLE_COUNT);
         wasLastSliceSlow = durationNanos > TARGET_SLICE_NANOS;
         if (wasLastSliceSlow) {
             sliceLimit = Math.max(1, sliceLimit / 2);

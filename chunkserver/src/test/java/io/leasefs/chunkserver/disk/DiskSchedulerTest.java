@@ -48,6 +48,60 @@ final class DiskSchedulerTest {
     }
 
     @Test
+    void announcedWritesPassSlicesThreeAtATime() {
+        submitTasks(disk.writeExecutor(), "write", 1);
+        submitTasks(disk.readExecutor(), "read", 2);
+
+        for (int count = 0; count < 3; count++) {
+            finishWriteBeforeAnnouncedOne();
+        }
+        finishAllTasks();
+
+        assertThat(finishedNames).containsExactly("write", "write", "write", "read", "write", "read");
+    }
+
+    @Test
+    void slicesContinueIfTheAnnouncedWriteNeverComes() {
+        Runnable announcementEnd = disk.writeAnnouncer().get();
+        submitTasks(disk.readExecutor(), "read", 1);
+        assertThat(startedTasks).isEmpty();
+
+        announcementEnd.run();
+
+        assertThat(startedTasks).hasSize(1);
+    }
+
+    @Test
+    void destagingYieldsToReadsAndFlushesOnlyUntilItIsBehind() {
+        submitTasks(disk.readExecutor(), "read", 100);
+        submitTasks(disk.destageExecutor(), "destage", 2);
+        for (int count = 0; count < 20; count++) {
+            finishFirstTask(SEEK_NANOS);
+        }
+        assertThat(finishedNames).containsOnly("read");
+
+        submitTasks(disk.writeExecutor(), "write", 1);
+        finishFirstTask(40 * SEEK_NANOS);
+        finishWriteBeforeAnnouncedOne();
+        finishAllTasks();
+
+        assertThat(finishedNames).containsSequence("read", "write", "destage", "write");
+    }
+
+    @Test
+    void estimatesAWaitFromTheQueueAndTheRecentSlices() {
+        submitTasks(disk.readExecutor(), "read", 30);
+        finishAllTasks();
+        assertThat(scheduler.estimateWaitNanos(0)).isZero();
+
+        for (int flow = 0; flow < 5; flow++) {
+            submitTasks(scheduler.getReadExecutor(flow), "read", 1);
+        }
+
+        assertThat(scheduler.estimateWaitNanos(0)).isBetween(4 * SEEK_NANOS, 5 * SEEK_NANOS);
+    }
+
+    @Test
     void destagingGetsFourFifthsOfTheTime() {
         submitTasks(disk.destageExecutor(), "destage", 3);
         submitTasks(disk.backgroundExecutor(), "bulk", 5);
@@ -137,6 +191,13 @@ final class DiskSchedulerTest {
     private void finishFirstTask(long serviceNanos) {
         nowNanos += serviceNanos;
         startedTasks.removeFirst().run();
+    }
+
+    private void finishWriteBeforeAnnouncedOne() {
+        Runnable announcementEnd = disk.writeAnnouncer().get();
+        finishFirstTask(SEEK_NANOS);
+        submitTasks(disk.writeExecutor(), "write", 1);
+        announcementEnd.run();
     }
 
     private void finishAllTasks() {

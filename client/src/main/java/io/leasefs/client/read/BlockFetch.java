@@ -1,5 +1,6 @@
 package io.leasefs.client.read;
 
+import io.leasefs.client.runtime.SuspectList;
 import io.leasefs.client.runtime.Backoff;
 import io.leasefs.client.runtime.ClientLoop;
 import io.leasefs.client.runtime.Deadline;
@@ -42,6 +43,8 @@ final class BlockFetch implements ClientLoop.Operation {
 
     /** About the rest of one operation of a hard disk. Flash stays far below it, so its readers stay with one replica. */
     private static final int MAX_FIRST_WAIT_MILLIS = 12;
+
+    private static final int MAX_STATED_WAIT_MILLIS = 5000;
 
     private final ReaderGroup group;
     private final EventLoop loop;
@@ -204,12 +207,21 @@ final class BlockFetch implements ClientLoop.Operation {
                 code, "cannot read file %d at offset %d: %s", reader.getFileId(), block.getEndOffset(), lastProblem);
     }
 
-    /** @param expectedWaitMillis 0 if the server may refuse because it is busy, and otherwise what orders the unsent sources */
-    private record Source(ServerEndpoint server, int chunkIndex, long version, boolean mayRefuse, int expectedWaitMillis) {
+    /**
+     * @param isProbe whether the server may refuse because it is busy
+     * @param expectedWaitMillis orders the sources that are not asked yet
+     */
+    private record Source(
+            ServerEndpoint server, int chunkIndex, long version, boolean mayRefuse, boolean isProbe, int expectedWaitMillis) {
         static final int UNKNOWN_WAIT = Integer.MAX_VALUE;
 
-        Source withWait(boolean newMayRefuse, int waitMillis) {
-            return new Source(server, chunkIndex, version, newMayRefuse, waitMillis);
+        static Source createLastResort(ServerEndpoint server, int chunkIndex, long version) {
+            return new Source(server, chunkIndex, version, false, false, UNKNOWN_WAIT);
+        }
+
+        /** Returns the wait that the server itself has stated, or 0. */
+        long getStatedWaitNanos() {
+            return isProbe || expectedWaitMillis == UNKNOWN_WAIT ? 0 : Duration.ofMillis(expectedWaitMillis).toNanos();
         }
     }
 
@@ -238,16 +250,20 @@ final class BlockFetch implements ClientLoop.Operation {
                     Comparator.<ServerEndpoint>comparingLong(server -> scores.getOrDefault(server.getStorageId(), 0L))
                             .thenComparingInt(server -> -group.computeProximity(server)));
             // Read-ahead stays with one replica, whose disk merges its requests.
-            boolean comparesLoad = readClass == ReadClass.DEMAND && Collections.frequency(scores.values(), 0L) > 1;
+            boolean isProbe = readClass == ReadClass.DEMAND && servers.size() > 1;
             for (ServerEndpoint server : servers) {
-                int waitMillis = comparesLoad && scores.getOrDefault(server.getStorageId(), 0L) == 0 ? 0 : Source.UNKNOWN_WAIT;
-                sources.add(new Source(server, extent.chunkIndex(), extent.version(), servers.size() > 1, waitMillis));
+                long score = scores.getOrDefault(server.getStorageId(), 0L);
+                // A server that was late costs a hedge at worst, which is less than a long queue at the others.
+                int waitMillis = !isProbe || score >= SuspectList.FAILURE_SCORE
+                        ? Source.UNKNOWN_WAIT
+                        : score == 0 ? 0 : (int) Duration.ofNanos(getHedgeDelayNanos()).toMillis();
+                sources.add(new Source(server, extent.chunkIndex(), extent.version(), servers.size() > 1, isProbe, waitMillis));
             }
             for (PartialReplica replica : extent.partialReplicas()) {
                 if (replica.getExtent().getStartOffset() <= offset
                         && offset < replica.getExtent().getEndOffset()) {
                     sources.add(
-                            new Source(replica.getEndpoint(), replica.getChunkIndex(), replica.getVersion(), false, Source.UNKNOWN_WAIT));
+                            Source.createLastResort(replica.getEndpoint(), replica.getChunkIndex(), replica.getVersion()));
                 }
             }
         }
@@ -266,7 +282,7 @@ final class BlockFetch implements ClientLoop.Operation {
             }
             Source source = sources.get(requestCount++);
             sendRead(source);
-            timer = loop.schedule(getHedgeDelayNanos(), () -> {
+            timer = loop.schedule(Math.max(getHedgeDelayNanos(), source.getStatedWaitNanos() * 3 / 2), () -> {
                 group.getSuspects().recordDelay(List.of(source.server()));
                 // If all replicas are merely slow, another round would only add to their load.
                 if (requestCount < sources.size() || failureCount > 0) {
@@ -292,7 +308,7 @@ final class BlockFetch implements ClientLoop.Operation {
                     .setOffset(offset)
                     .setAcceptsUnverified(true)
                     .setMayRefuse(source.mayRefuse())
-                    .setMaxWaitMillis(source.expectedWaitMillis() == 0 ? MAX_FIRST_WAIT_MILLIS : 0)
+                    .setMaxWaitMillis(source.isProbe() ? MAX_FIRST_WAIT_MILLIS : 0)
                     .setMarksEndOffset(isMarkFetch ? limitOffset : 0)
                     .setLength(isMarkFetch ? Packets.MAX_PAYLOAD_BYTES : (int) (limitOffset - offset));
             queuedSources.add(source);
@@ -347,13 +363,15 @@ final class BlockFetch implements ClientLoop.Operation {
          * must not refuse.
          */
         private void handleRefusal(Source source, int waitMillis) {
-            boolean isBusy = waitMillis > 0 && source.expectedWaitMillis() == 0;
+            boolean isBusy = waitMillis > 0 && source.isProbe();
             if (!isBusy) {
                 group.getSuspects().recordDelay(List.of(source.server()));
             }
             if (equals(round)) {
                 sources.remove(source);
-                sources.add(source.withWait(isBusy, isBusy ? waitMillis : Source.UNKNOWN_WAIT));
+                sources.add(isBusy
+                        ? new Source(source.server(), source.chunkIndex(), source.version(), true, false, Math.min(waitMillis, MAX_STATED_WAIT_MILLIS))
+                        : Source.createLastResort(source.server(), source.chunkIndex(), source.version()));
                 requestCount--;
                 sources.subList(requestCount, sources.size()).sort(Comparator.comparingInt(Source::expectedWaitMillis));
                 readNextReplica();

@@ -18,7 +18,9 @@ import java.util.function.LongSupplier;
  */
 public final class SuspectList {
     private static final long EXPIRY_NANOS = Duration.ofSeconds(10).toNanos();
-    private static final long FAILURE_SCORE = 1L << 32;
+
+    /** The score of a server that has failed. Delays give lower ones. */
+    public static final long FAILURE_SCORE = 1L << 32;
 
     private record Suspicion(long score, long startNanos) {}
 

@@ -1,5 +1,7 @@
 package io.leasefs.client.read;
 
+import com.google.common.collect.Multiset;
+import com.google.common.collect.HashMultiset;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -260,6 +262,32 @@ class ReaderTest extends SimulatedClientFixture {
         assertRange(reader, 0, 5000);
 
         assertThat(getSimulatedTime().minus(startTime)).isLessThan(Duration.ofMillis(500));
+    }
+
+    /** The file is open, so that no page cache serves it. */
+    @Test
+    void spreadsTheReadsOfOneChunkOverItsBusyDisks() throws IOException {
+        startRecording(writerClient, PATH);
+        AsyncReader reader = cluster.waitForResult(client.openFile(PATH));
+        cluster.getChunkServers()
+                .forEach(server -> server.getDisks().forEach(disk -> disk.setServiceTime(Duration.ofMillis(15))));
+        Multiset<SimulatedHost> servingHosts = HashMultiset.create();
+        cluster.getNetwork().observeSends(envelope -> {
+            if (envelope.message() instanceof ReadResponse response && !response.hasFailure()) {
+                servingHosts.add(envelope.source());
+            }
+        });
+
+        List<CompletableFuture<Integer>> reads = new ArrayList<>();
+        for (int count = 0; count < 200; count++) {
+            reads.add(reader.read(0, ByteBuffer.allocate(1)));
+            cluster.runFor(Duration.ofMillis(6));
+        }
+
+        reads.forEach(read -> cluster.waitUntil(read::isDone));
+        assertThat(reads).allSatisfy(read -> assertThat(read).isCompletedWithValue(1));
+        assertThat(servingHosts).as("few hedges").hasSizeLessThan(215);
+        assertThat(servingHosts.entrySet()).hasSize(3).allMatch(entry -> entry.getCount() > 30);
     }
 
     @Test

@@ -146,6 +146,10 @@ final class JournalReplay {
             }
             case APPEND -> {
                 long position = record.getAppend().getPosition();
+                if (!replica.extents.isEmpty() && position < replica.extents.getLast().getEndPosition()) {
+                    hasLostRecords = true;
+                    return;
+                }
                 replica.extents.add(
                         new JournalExtent(position, record.getAppend().getLength(), payloadAddress, batchAddress));
                 replica.syncedBytes = position;

@@ -64,6 +64,22 @@ final class DestagingTest {
     }
 
     @Test
+    void slowFeedIsDestagedFromMemoryBesideAFastOne() throws IOException {
+        startStore(false, 256 << 20);
+        UnsealedReplica slowReplica = journal.createReplica(0);
+        journal.appendFlush(slowReplica, 20_000);
+        fixture.simulatedDisk.makeSectorUnreadable(journal.getJournalPath(), 15_000);
+        UnsealedReplica fastReplica = journal.createReplica(1);
+        for (int count = 0; count < 1200; count++) {
+            journal.appendFlush(fastReplica, FLUSH_BYTES);
+        }
+
+        StoredReplica sealed = fixture.waitFor(slowReplica.sealReplica(0, 20_000));
+
+        assertThat(verifyRange(sealed, 0, 20_000)).isEqualTo(20_000);
+    }
+
+    @Test
     void reservedReplicaOutlivesManyPassesWithoutAFile() {
         startStore(true, JournalFixture.SMALL_BYTES);
         journal.createReplica(0);
