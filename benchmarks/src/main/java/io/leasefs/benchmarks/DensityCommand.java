@@ -13,13 +13,18 @@ final class DensityCommand extends ReportCommand {
     @Option(names = "--replicas", paramLabel = "COUNT", description = "The open replicas. Default: ${DEFAULT-VALUE}.")
     int replicaCount = 1000;
 
-    @Option(names = "--flush-size", paramLabel = "SIZE", description = "Each replica's bytes per second. Default: 8KiB.")
+    @Option(
+            names = "--flush-size",
+            paramLabel = "SIZE",
+            description = "Each replica's bytes per second. Default: 8KiB.")
     Long flushBytes = 8L << 10;
 
     @Option(names = "--duration", paramLabel = "DURATION", description = "The simulated time. Default: 1h.")
     Duration duration = Duration.ofHours(1);
 
-    @Option(names = "--uncached-journal", description = "Charge reads of the journal, which the page cache otherwise serves.")
+    @Option(
+            names = "--uncached-journal",
+            description = "Charge reads of the journal, which the page cache otherwise serves.")
     boolean isJournalUncached;
 
     @Option(names = "--seed", paramLabel = "NUMBER", description = "The random seed. Default: ${DEFAULT-VALUE}.")

@@ -44,7 +44,8 @@ public record DensityBenchmark(int replicaCount, long flushBytes, Duration durat
 
     public DensityBenchmark {
         checkArgument(replicaCount > 0, "--replicas must be positive, got %s", replicaCount);
-        checkArgument(flushBytes > 0 && flushBytes <= 4 << 20, "--flush-size must be 1 to 4MiB, got %s bytes", flushBytes);
+        checkArgument(
+                flushBytes > 0 && flushBytes <= 4 << 20, "--flush-size must be 1 to 4MiB, got %s bytes", flushBytes);
         checkArgument(duration.isPositive(), "--duration must be positive, got %s", duration);
     }
 
@@ -75,6 +76,7 @@ public record DensityBenchmark(int replicaCount, long flushBytes, Duration durat
         }
         long endSeconds = Duration.ofNanos(server.loop().getNanoTime()).toSeconds();
         return new DensityReport(
-                periods, status.isNearlyFull() ? List.of("the journal was nearly full after " + endSeconds + " s") : List.of());
+                periods,
+                status.isNearlyFull() ? List.of("the journal was nearly full after " + endSeconds + " s") : List.of());
     }
 }

@@ -49,8 +49,8 @@ final class HardDiskQueue {
                 task -> writes.submitTask(task, scheduled.writeExecutor()),
                 task -> reads.submitTask(task, scheduled.readExecutor()),
                 task -> background.submitTask(task, scheduled.backgroundExecutor()),
- task -> destaging.submitTask(task, scheduled.destageExecutor()),
- scheduled.writeAnnouncer());
+                task -> destaging.submitTask(task, scheduled.destageExecutor()),
+                scheduled.writeAnnouncer());
     }
 
     /**

@@ -1,14 +1,11 @@
 package io.leasefs.benchmarks.aging;
 
-import java.util.HashSet;
-import java.util.Set;
 import com.google.common.collect.Lists;
-import java.util.Iterator;
-import io.leasefs.protocol.disk.DirectoryListing;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.leasefs.protocol.Packets;
+import io.leasefs.protocol.disk.DirectoryListing;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
 import io.leasefs.protocol.disk.DiskFullException;
@@ -18,9 +15,12 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -163,7 +163,8 @@ final class SparseDisk implements Disk {
     @Override
     public DirectoryListing openListing(String path) throws IOException {
         List<String> names = getDirectory(path).keySet().stream().sorted().toList();
-        Iterator<List<String>> steps = Lists.partition(names, DirectoryListing.MAX_NAME_COUNT).iterator();
+        Iterator<List<String>> steps =
+                Lists.partition(names, DirectoryListing.MAX_NAME_COUNT).iterator();
         return () -> steps.hasNext() ? chargeListing(steps.next()) : List.of();
     }
 

@@ -1,10 +1,10 @@
 package io.leasefs.benchmarks.aging;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.benchmarks.aging.AgingReport.Period;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -90,7 +90,12 @@ public final class DiskScheduler {
     /** Returns {@code disk} with executors that submit to this scheduler. All its reads are one flow. */
     public AttachedDisk attachDisk(Disk disk) {
         return new AttachedDisk(
-                disk, this::startWrite, getReadExecutor(this), this::submitBackgroundTask, this::submitDestageTask, this::announceWrite);
+                disk,
+                this::startWrite,
+                getReadExecutor(this),
+                this::submitBackgroundTask,
+                this::submitDestageTask,
+                this::announceWrite);
     }
 
     /** Returns an executor whose tasks start in order, alternating with those of other values of {@code flow}. */
@@ -114,8 +119,10 @@ public final class DiskScheduler {
 
     /** Returns about how long a client's read would wait if its flow had {@code queuedCount} reads before it. */
     public synchronized long estimateWaitNanos(int queuedCount) {
-        int roundCount = Math.max(1, queuedCount);
-        int readCount = (clientReads.getFlowCount() + (hasQueuedCopyRead() ? 1 : 0)) * roundCount;
+        // The read's own flow counts even while its next task is being started.
+        int flowCount =
+                Math.max(clientReads.getFlowCount(), Integer.signum(queuedCount)) + (hasQueuedCopyRead() ? 1 : 0);
+        int readCount = flowCount * Math.max(1, queuedCount);
         int writeCount = areWritesHung ? 0 : runningWriteCount + announcedWriteCount;
         long queueNanos = (2L * (readCount + writeCount) + runningSliceCount) * meanSliceNanos / 2 / sliceLimit;
         // A slice that has outlasted the mean is likely to take as long again.
@@ -187,7 +194,8 @@ public final class DiskScheduler {
 
     private void startSlices(boolean hasWriteEnded) {
         boolean isBehind = isDestagingBehind();
-        boolean yieldsToFlush = announcedWriteCount > 0 && consecutiveWriteCount < MAX_CONSECUTIVE_WRITE_COUNT && !isBehind;
+        boolean yieldsToFlush =
+                announcedWriteCount > 0 && consecutiveWriteCount < MAX_CONSECUTIVE_WRITE_COUNT && !isBehind;
         int writeShare = (yieldsToFlush || (runningWriteCount > 0 && !hasWriteEnded)) && !areWritesHung ? 1 : 0;
         int limit = hasRecentWrites() ? sliceLimit : Math.max(sliceLimit, 2);
         while (runningSliceCount + writeShare < limit && hasQueuedSlice()) {
@@ -249,7 +257,8 @@ public final class DiskScheduler {
         runningSliceCount--;
         turnNanos += durationNanos;
         pendingDestageCount -= isDestage ? 1 : 0;
-        meanSliceNanos += (durationNanos - meanSliceNanos) / (durationNanos > 4 * meanSliceNanos ? 2 : MEAN_SAMPLE_COUNT);
+        meanSliceNanos +=
+                (durationNanos - meanSliceNanos) / (durationNanos > 4 * meanSliceNanos ? 2 : MEAN_SAMPLE_COUNT);
         wasLastSliceSlow = durationNanos > TARGET_SLICE_NANOS;
         if (wasLastSliceSlow) {
             sliceLimit = Math.max(1, sliceLimit / 2);

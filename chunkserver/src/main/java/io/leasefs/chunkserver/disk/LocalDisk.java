@@ -1,16 +1,12 @@
 package io.leasefs.chunkserver.disk;
 
-import java.util.Iterator;
-import java.util.ArrayList;
-import java.nio.file.DirectoryIteratorException;
-import java.nio.file.DirectoryStream;
-import io.leasefs.protocol.disk.DirectoryListing;
 import static io.leasefs.chunkserver.disk.SpaceErrors.translateException;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.leasefs.protocol.disk.DirectoryListing;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
 import io.leasefs.protocol.disk.ResourceLimitException;
@@ -20,12 +16,16 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -146,6 +146,7 @@ public final class LocalDisk implements Disk {
     }
 
     @Override
+    @SuppressWarnings("StreamResourceLeak") // The listing closes the stream.
     public DirectoryListing openListing(String path) throws IOException {
         try {
             DirectoryStream<Path> stream = Files.newDirectoryStream(rootDirectory.resolve(path));

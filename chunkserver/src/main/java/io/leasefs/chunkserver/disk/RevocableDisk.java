@@ -1,10 +1,10 @@
 package io.leasefs.chunkserver.disk;
 
-import java.io.Closeable;
 import io.leasefs.protocol.disk.DirectoryListing;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
 import io.netty.buffer.ByteBuf;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.leasefs.chunkserver.read;
 
-import io.leasefs.protocol.wire.Failure;
 import com.google.common.primitives.Ints;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.store.StoredReplica;
@@ -10,6 +9,7 @@ import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.ReadRequest;
 import io.leasefs.protocol.wire.ReadRequest.ReadPurpose;
 import io.netty.buffer.ByteBuf;
@@ -97,14 +97,16 @@ final class DiskReads {
         return read.result();
     }
 
-    private synchronized @Nullable LeaseFsException findRefusal(Volume volume, Flow flow, Read read, int maxWaitMillis) {
+    private synchronized @Nullable LeaseFsException findRefusal(
+            Volume volume, Flow flow, Read read, int maxWaitMillis) {
         if (volume.getMonitor().isSlow()) {
             return createRefusal(volume);
         }
         ReplicaQueue queue = queues.get(flow);
         List<Read> queuedReads = queue == null ? List.of() : queue.reads;
         // A read that continues a queued one costs no seek.
-        if (maxWaitMillis <= 0 || (!queuedReads.isEmpty() && queuedReads.getLast().getEndOffset() == read.offset())) {
+        if (maxWaitMillis <= 0
+                || (!queuedReads.isEmpty() && queuedReads.getLast().getEndOffset() == read.offset())) {
             return null;
         }
         long waitMillis = volume.getScheduler().estimateWaitNanos(queuedReads.size()) / 1_000_000;

@@ -138,7 +138,7 @@ public final class Volume {
                 pendingOperations.trackTasks(scheduledDisk.readExecutor()),
                 pendingOperations.trackTasks(scheduledDisk.backgroundExecutor()),
                 pendingOperations.trackTasks(scheduledDisk.destageExecutor()),
- scheduledDisk.writeAnnouncer());
+                scheduledDisk.writeAnnouncer());
     }
 
     /** Any thread may call it. */

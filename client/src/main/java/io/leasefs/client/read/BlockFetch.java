@@ -1,10 +1,10 @@
 package io.leasefs.client.read;
 
-import io.leasefs.client.runtime.SuspectList;
 import io.leasefs.client.runtime.Backoff;
 import io.leasefs.client.runtime.ClientLoop;
 import io.leasefs.client.runtime.Deadline;
 import io.leasefs.client.runtime.ReadClass;
+import io.leasefs.client.runtime.SuspectList;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
@@ -212,7 +212,12 @@ final class BlockFetch implements ClientLoop.Operation {
      * @param expectedWaitMillis orders the sources that are not asked yet
      */
     private record Source(
-            ServerEndpoint server, int chunkIndex, long version, boolean mayRefuse, boolean isProbe, int expectedWaitMillis) {
+            ServerEndpoint server,
+            int chunkIndex,
+            long version,
+            boolean mayRefuse,
+            boolean isProbe,
+            int expectedWaitMillis) {
         static final int UNKNOWN_WAIT = Integer.MAX_VALUE;
 
         static Source createLastResort(ServerEndpoint server, int chunkIndex, long version) {
@@ -221,7 +226,9 @@ final class BlockFetch implements ClientLoop.Operation {
 
         /** Returns the wait that the server itself has stated, or 0. */
         long getStatedWaitNanos() {
-            return isProbe || expectedWaitMillis == UNKNOWN_WAIT ? 0 : Duration.ofMillis(expectedWaitMillis).toNanos();
+            return isProbe || expectedWaitMillis == UNKNOWN_WAIT
+                    ? 0
+                    : Duration.ofMillis(expectedWaitMillis).toNanos();
         }
     }
 
@@ -256,14 +263,17 @@ final class BlockFetch implements ClientLoop.Operation {
                 // A server that was late costs a hedge at worst, which is less than a long queue at the others.
                 int waitMillis = !isProbe || score >= SuspectList.FAILURE_SCORE
                         ? Source.UNKNOWN_WAIT
-                        : score == 0 ? 0 : (int) Duration.ofNanos(getHedgeDelayNanos()).toMillis();
-                sources.add(new Source(server, extent.chunkIndex(), extent.version(), servers.size() > 1, isProbe, waitMillis));
+                        : score == 0
+                                ? 0
+                                : (int) Duration.ofNanos(getHedgeDelayNanos()).toMillis();
+                sources.add(new Source(
+                        server, extent.chunkIndex(), extent.version(), servers.size() > 1, isProbe, waitMillis));
             }
             for (PartialReplica replica : extent.partialReplicas()) {
                 if (replica.getExtent().getStartOffset() <= offset
                         && offset < replica.getExtent().getEndOffset()) {
-                    sources.add(
-                            Source.createLastResort(replica.getEndpoint(), replica.getChunkIndex(), replica.getVersion()));
+                    sources.add(Source.createLastResort(
+                            replica.getEndpoint(), replica.getChunkIndex(), replica.getVersion()));
                 }
             }
         }
@@ -369,9 +379,16 @@ final class BlockFetch implements ClientLoop.Operation {
             }
             if (equals(round)) {
                 sources.remove(source);
-                sources.add(isBusy
-                        ? new Source(source.server(), source.chunkIndex(), source.version(), true, false, Math.min(waitMillis, MAX_STATED_WAIT_MILLIS))
-                        : Source.createLastResort(source.server(), source.chunkIndex(), source.version()));
+                sources.add(
+                        isBusy
+                                ? new Source(
+                                        source.server(),
+                                        source.chunkIndex(),
+                                        source.version(),
+                                        true,
+                                        false,
+                                        Math.min(waitMillis, MAX_STATED_WAIT_MILLIS))
+                                : Source.createLastResort(source.server(), source.chunkIndex(), source.version()));
                 requestCount--;
                 sources.subList(requestCount, sources.size()).sort(Comparator.comparingInt(Source::expectedWaitMillis));
                 readNextReplica();

@@ -1,10 +1,10 @@
 package io.leasefs.client.read;
 
-import com.google.common.collect.Multiset;
-import com.google.common.collect.HashMultiset;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.leasefs.client.AsyncClient;
 import io.leasefs.client.FileStatus;
 import io.leasefs.client.simulation.SimulatedClientFixture;

@@ -1,7 +1,7 @@
 package io.leasefs.protocol.disk;
 
-import java.util.function.Supplier;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /**
  * A disk with the executors on which all its blocking operations run. An executor may run tasks in any order,
@@ -32,6 +32,7 @@ public record AttachedDisk(
     }
 
     public AttachedDisk withDisk(Disk otherDisk) {
-        return new AttachedDisk(otherDisk, writeExecutor, readExecutor, backgroundExecutor, destageExecutor, writeAnnouncer);
+        return new AttachedDisk(
+                otherDisk, writeExecutor, readExecutor, backgroundExecutor, destageExecutor, writeAnnouncer);
     }
 }

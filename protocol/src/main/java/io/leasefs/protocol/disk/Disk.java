@@ -1,10 +1,10 @@
 package io.leasefs.protocol.disk;
 
 import com.google.common.collect.Lists;
-import java.util.Iterator;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +71,8 @@ public interface Disk {
 
     /** Starts a listing that a directory of any size answers in short calls. */
     default DirectoryListing openListing(String path) throws IOException {
-        Iterator<List<String>> steps = Lists.partition(listDirectory(path), DirectoryListing.MAX_NAME_COUNT).iterator();
+        Iterator<List<String>> steps = Lists.partition(listDirectory(path), DirectoryListing.MAX_NAME_COUNT)
+                .iterator();
         return () -> steps.hasNext() ? steps.next() : List.of();
     }
 

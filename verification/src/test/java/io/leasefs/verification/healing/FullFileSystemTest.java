@@ -1,6 +1,5 @@
 package io.leasefs.verification.healing;
 
-import com.google.common.collect.Streams;
 import static com.google.common.io.Files.fileTraverser;
 import static io.leasefs.testkit.Conditions.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.junit.jupiter.api.Assumptions.abort;
 
+import com.google.common.collect.Streams;
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.cluster.LocalNode;
 import io.leasefs.testkit.SeededContent;
@@ -146,7 +146,8 @@ final class FullFileSystemTest {
     /** A seal of {@code /abandoned} must first write its packets, which only the journals hold. */
     private boolean isAbandonedFileSealed() {
         for (LocalNode server : fixture.nodes.getChunkServers()) {
-            if (Streams.stream(fileTraverser().breadthFirst(server.getDataDirectory().toFile()))
+            if (Streams.stream(fileTraverser()
+                            .breadthFirst(server.getDataDirectory().toFile()))
                     .noneMatch(file -> file.getName().endsWith(".sealed")
                             && file.length() > FLUSHED_BYTES
                             && file.length() < SMALL_FILE_BYTES / 2)) {

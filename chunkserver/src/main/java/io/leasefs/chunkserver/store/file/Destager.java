@@ -121,7 +121,9 @@ final class Destager {
 
     /** Visits every replica with a backlog, so the caller runs it only a few times per second. */
     void findDueBacklogs() {
-        long writingCount = backlogs.stream().filter(backlog -> backlog.replica.hasPackets()).count();
+        long writingCount = backlogs.stream()
+                .filter(backlog -> backlog.replica.hasPackets())
+                .count();
         localRetainedBytes = LOCAL_RETAINED_BYTES * Math.max(MIN_RETAINED_REPLICA_COUNT, writingCount);
         dueSyncs.clear();
         backlogs.stream()
@@ -144,7 +146,8 @@ final class Destager {
 
     private boolean needsSync(Backlog backlog) {
         Journal journal = backlog.journal;
-        long retainedBytes = Math.min(journal.getSizeBytes() / 2, journal.isExternal() ? Long.MAX_VALUE : localRetainedBytes);
+        long retainedBytes =
+                Math.min(journal.getSizeBytes() / 2, journal.isExternal() ? Long.MAX_VALUE : localRetainedBytes);
         return journal.isFailed()
                 ? backlog.replica.needsDestaging()
                 : journal.getEndAddress() - backlog.getRetainedAddress() > retainedBytes;

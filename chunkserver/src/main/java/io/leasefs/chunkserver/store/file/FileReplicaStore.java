@@ -1,8 +1,5 @@
 package io.leasefs.chunkserver.store.file;
 
-import io.leasefs.chunkserver.store.inventory.InventoryScanner;
-import io.leasefs.chunkserver.store.inventory.InventoryDisk;
-import io.leasefs.chunkserver.store.inventory.Inventory;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.leasefs.chunkserver.disk.DiskTasks;
@@ -14,6 +11,9 @@ import io.leasefs.chunkserver.store.ReplicaStore;
 import io.leasefs.chunkserver.store.StoredReplica;
 import io.leasefs.chunkserver.store.UnsealedReplica;
 import io.leasefs.chunkserver.store.file.ReplicaFileName.Kind;
+import io.leasefs.chunkserver.store.inventory.Inventory;
+import io.leasefs.chunkserver.store.inventory.InventoryDisk;
+import io.leasefs.chunkserver.store.inventory.InventoryScanner;
 import io.leasefs.chunkserver.store.journal.Journal;
 import io.leasefs.chunkserver.store.journal.JournalOptions;
 import io.leasefs.chunkserver.store.journal.JournalSet;

@@ -1,6 +1,5 @@
 package io.leasefs.chunkserver.store.file;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -28,6 +27,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -479,8 +479,8 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
                 // This writes nothing, but removes the footer after a failed sync.
                 openFile.appendDurably(sealedIndex.packetBytes());
             }
-            var sealedName =
-                    new ReplicaFileName(Kind.SEALED, serialNumber, getHeader(), hasFooter.get() ? null : sealedIndex.extent());
+            var sealedName = new ReplicaFileName(
+                    Kind.SEALED, serialNumber, getHeader(), hasFooter.get() ? null : sealedIndex.extent());
             store.spareSpace.runWrite(0, () -> file.storeName(sealedName));
             name = sealedName;
         };

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,8 +71,8 @@ public final class Inventory {
     private @Nullable Map<String, Boolean> settledNames;
 
     private volatile State state = State.UNREAD;
-    private volatile long nameCount;
-    private volatile long recordCount;
+    private final AtomicLong nameCount = new AtomicLong();
+    private final AtomicLong recordCount = new AtomicLong();
     private long fileBytes;
     private long changeCount;
 
@@ -96,7 +97,7 @@ public final class Inventory {
         if (names == null) {
             names = listNames();
         }
-        nameCount = names.size();
+        nameCount.set(names.size());
         return names;
     }
 
@@ -155,7 +156,9 @@ public final class Inventory {
 
     /** Returns whether a load would be much faster with a new file. Does not block. */
     boolean needsNewFile(int minNameCount) {
-        return state == State.ACTIVE ? recordCount > 2 * nameCount + minNameCount + MAX_BATCH_NAME_COUNT : nameCount >= minNameCount;
+        return state == State.ACTIVE
+                ? recordCount.get() > 2 * nameCount.get() + minNameCount + MAX_BATCH_NAME_COUNT
+                : nameCount.get() >= minNameCount;
     }
 
     /** Does not block. */
@@ -203,8 +206,8 @@ public final class Inventory {
         disk.syncDirectory("");
         entries.values().forEach(entry -> entry.isUncertainInFile = true);
         fileBytes = position + bytes.limit();
-        nameCount = listedCount;
-        recordCount = listedCount + InventoryFile.countNames(batch);
+        nameCount.set(listedCount);
+        recordCount.set(listedCount + InventoryFile.countNames(batch));
         state = State.ACTIVE;
     }
 
@@ -236,14 +239,17 @@ public final class Inventory {
                 }
             }
             fileBytes = content.sizeBytes;
-            recordCount = content.recordCount;
+            recordCount.set(content.recordCount);
             verifier = new NameVerifier(content.presentNames);
             startScan();
             return content.presentNames;
         } catch (NoSuchFileException _) {
             state = State.ABSENT;
         } catch (IOException e) {
-            LOG.warn("Listing the replicas of disk {}, because its inventory is unusable: {}", disk.getName(), e.toString());
+            LOG.warn(
+                    "Listing the replicas of disk {}, because its inventory is unusable: {}",
+                    disk.getName(),
+                    e.toString());
             state = State.STALE;
         }
         return null;
@@ -289,18 +295,16 @@ public final class Inventory {
         results.forEach((name, isPresent) -> {
             Entry entry = requireNonNull(entries.get(name));
             // The order of two concurrent changes is unknown.
-            entry.isPresent = hasSucceeded && entry.runningChangeCount == 1 ? isPresent : null;
+            entry.isPresent = (hasSucceeded && entry.runningChangeCount == 1) ? isPresent : null;
             entry.runningChangeCount--;
             entry.changeNumber = changeCount;
-            nameCount += !hasSucceeded ? 0 : isPresent ? 1 : -1;
+            nameCount.addAndGet(!hasSucceeded ? 0 : isPresent ? 1 : -1);
         });
     }
 
     /** A failed sync of the directory may have dropped changes that a later one does not repeat. */
     private synchronized void discardResults() {
-        entries.values().stream()
-                .filter(entry -> !isSettled(entry))
-                .forEach(entry -> entry.isPresent = null);
+        entries.values().stream().filter(entry -> !isSettled(entry)).forEach(entry -> entry.isPresent = null);
     }
 
     private boolean isSettled(Entry entry) {
@@ -327,7 +331,7 @@ public final class Inventory {
             return;
         }
         fileBytes += bytes.limit();
-        recordCount += InventoryFile.countNames(batch);
+        recordCount.addAndGet(InventoryFile.countNames(batch));
         uncertainNames.forEach(name -> entries.computeIfAbsent(name, _ -> new Entry()).isUncertainInFile = true);
     }
 

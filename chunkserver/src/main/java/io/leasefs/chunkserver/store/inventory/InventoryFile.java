@@ -53,7 +53,10 @@ final class InventoryFile {
 
     static ByteBuffer encodeBatch(InventoryBatch batch, long position) {
         ByteBuffer bytes = ByteBuffer.allocate(PREFIX_BYTES + batch.getSerializedSize());
-        bytes.putInt(0).putInt(batch.getSerializedSize()).put(batch.toByteArray()).flip();
+        bytes.putInt(0)
+                .putInt(batch.getSerializedSize())
+                .put(batch.toByteArray())
+                .flip();
         return bytes.putInt(0, computeChecksum(bytes, position));
     }
 

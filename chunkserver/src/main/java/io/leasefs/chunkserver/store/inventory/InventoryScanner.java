@@ -87,8 +87,8 @@ public final class InventoryScanner {
                     if (!isFinished) {
                         loop.schedule(PAUSE_FACTOR * scan.stepNanos, () -> runStep(scan));
                     } else if (scan.differenceCount > 0) {
-                        reloadListener.accept(new IOException(
-                                "another program has added or removed %d replica files".formatted(scan.differenceCount)));
+                        reloadListener.accept(new IOException("another program has added or removed %d replica files"
+                                .formatted(scan.differenceCount)));
                     } else {
                         scheduleCheck(CHECK_INTERVAL);
                     }

@@ -53,7 +53,8 @@ final class CommitPacer {
     /** Records the end of a batch of a journal on the data disk, of which {@code usedFraction} cannot be reused. */
     void recordLocalBatchEnd(long nowNanos, double usedFraction) {
         double pressure = Math.clamp((usedFraction - MIN_PAUSE_FILL) / (MAX_PAUSE_FILL - MIN_PAUSE_FILL), 0, 1);
-        pauseEndNanos = nowNanos + (long) (pressure * Math.min(MAX_PAUSE_FACTOR * (nowNanos - lastBatchNanos), MAX_PAUSE_NANOS));
+        pauseEndNanos = nowNanos
+                + (long) (pressure * Math.min(MAX_PAUSE_FACTOR * (nowNanos - lastBatchNanos), MAX_PAUSE_NANOS));
     }
 
     /** Returns how long the next batch should still wait, or a value of at most 0. */

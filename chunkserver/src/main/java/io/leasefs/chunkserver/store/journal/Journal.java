@@ -63,18 +63,17 @@ public final class Journal {
         this.descriptor = descriptor;
         this.ring = ring;
         this.hasLostRecords = hasLostRecords;
-        this.writer = new JournalWriter(
-                loop, device, ring, descriptor, endAddress, new JournalWriter.Listener() {
-                    @Override
-                    public void onUsedBytesChange() {
-                        owner.handleUsedBytesChange(Journal.this);
-                    }
+        this.writer = new JournalWriter(loop, device, ring, descriptor, endAddress, new JournalWriter.Listener() {
+            @Override
+            public void onUsedBytesChange() {
+                owner.handleUsedBytesChange(Journal.this);
+            }
 
-                    @Override
-                    public void onPersistentFailure(IOException cause) {
-                        owner.handleWriteFailure(Journal.this, cause);
-                    }
-                });
+            @Override
+            public void onPersistentFailure(IOException cause) {
+                owner.handleWriteFailure(Journal.this, cause);
+            }
+        });
         if (hasLostRecords) {
             failure = new IOException("journal " + getName() + " has lost records");
             writer.stopWriting(failure);
@@ -157,7 +156,8 @@ public final class Journal {
                 .setSerialNumber(serialNumber)
                 .setAppend(JournalAppend.newBuilder().setPosition(position).setLength(lengthBytes))
                 .build();
-        CompletableFuture<JournalExtent> result = writer.submitRecord(record, packets, isUrgent ? Priority.URGENT : Priority.DEFERRED);
+        CompletableFuture<JournalExtent> result =
+                writer.submitRecord(record, packets, isUrgent ? Priority.URGENT : Priority.DEFERRED);
         if (isUrgent) {
             writer.announceBatch();
         }

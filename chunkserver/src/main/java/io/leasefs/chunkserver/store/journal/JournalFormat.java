@@ -110,7 +110,9 @@ final class JournalFormat {
 
     private static boolean hasValidRange(JournalRecord record) {
         int lengthBytes = record.getAppend().getLength();
-        return isValidPosition(record.getAppend().getPosition()) && lengthBytes >= 0 && lengthBytes <= Journal.MAX_BATCH_BYTES;
+        return isValidPosition(record.getAppend().getPosition())
+                && lengthBytes >= 0
+                && lengthBytes <= Journal.MAX_BATCH_BYTES;
     }
 
     private static ByteBuffer rotateBytes(ByteBuffer bytes, int firstIndex) {

@@ -26,7 +26,9 @@ public record JournalOptions(@Nullable JournalDevice device, long totalBytes, in
             sizeBytes = Math.min(DEFAULT_BYTES, Long.highestOneBit(capacityBytes / 2 / diskCount));
         } else {
             sizeBytes = Long.highestOneBit(Math.clamp(
-                    capacityBytes / LARGE_DISK_DIVISOR, Math.min(SMALL_DISK_BYTES, capacityBytes / SMALL_DISK_DIVISOR), DEFAULT_BYTES));
+                    capacityBytes / LARGE_DISK_DIVISOR,
+                    Math.min(SMALL_DISK_BYTES, capacityBytes / SMALL_DISK_DIVISOR),
+                    DEFAULT_BYTES));
         }
         return Math.max(Journal.MIN_SIZE_BYTES, sizeBytes);
     }

@@ -146,7 +146,8 @@ final class JournalReplay {
             }
             case APPEND -> {
                 long position = record.getAppend().getPosition();
-                if (!replica.extents.isEmpty() && position < replica.extents.getLast().getEndPosition()) {
+                if (!replica.extents.isEmpty()
+                        && position < replica.extents.getLast().getEndPosition()) {
                     hasLostRecords = true;
                     return;
                 }

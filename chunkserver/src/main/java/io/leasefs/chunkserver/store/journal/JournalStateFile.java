@@ -1,8 +1,7 @@
 package io.leasefs.chunkserver.store.journal;
 
-import io.leasefs.chunkserver.wire.JournalDescriptor;
-import java.util.stream.LongStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.leasefs.chunkserver.wire.JournalDescriptor;
 import io.leasefs.chunkserver.wire.JournalState;
 import io.leasefs.protocol.Crc32c;
 import io.leasefs.protocol.disk.Disk;
@@ -10,6 +9,7 @@ import io.leasefs.protocol.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Stores a {@link JournalState} in two slots that updates overwrite in turn, so they need no free space. Methods block. */

@@ -1,11 +1,11 @@
 package io.leasefs.chunkserver.store.journal;
 
-import io.leasefs.protocol.disk.AttachedDisk;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.disk.TaskAbortedException;
 import io.leasefs.chunkserver.wire.JournalBatch;
 import io.leasefs.chunkserver.wire.JournalDescriptor;
 import io.leasefs.chunkserver.wire.JournalRecord;
+import io.leasefs.protocol.disk.AttachedDisk;
 import io.leasefs.protocol.disk.DiskFullException;
 import io.leasefs.protocol.disk.ResourceLimitException;
 import io.leasefs.protocol.runtime.EventLoop;
@@ -268,7 +268,8 @@ final class JournalWriter {
         sources.add(JournalFormat.encodeTrailer(encodedTable));
         DiskTasks.handleResult(
                 loop,
-                DiskTasks.submitAction(device.writeExecutor(), loop, () -> ring.writeDurably(address, sources, hasData)),
+                DiskTasks.submitAction(
+                        device.writeExecutor(), loop, () -> ring.writeDurably(address, sources, hasData)),
                 _ -> {
                     lastBatchNanos = loop.getNanoTime() - startNanos;
                     endAddress = address + batchBytes;

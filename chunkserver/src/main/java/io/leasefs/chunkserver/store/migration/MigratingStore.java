@@ -63,8 +63,7 @@ public final class MigratingStore implements ReplicaStore {
     private BiConsumer<StoredReplica, IOException> damageListener = (_, _) -> {};
 
     /** @param files the store of the same disk, not yet loaded */
-    public MigratingStore(
-            EventLoop loop, ByteBufAllocator allocator, FileReplicaStore files) {
+    public MigratingStore(EventLoop loop, ByteBufAllocator allocator, FileReplicaStore files) {
         this.loop = loop;
         this.maintenanceLoop = new StoppableLoop(loop);
         this.attachedDisk = files.getAttachedDisk();

@@ -53,7 +53,8 @@ final class InventoryTest implements StoreFixture.StoreType {
 
     @Override
     public ReplicaStore createStore(EventLoop loop, ByteBufAllocator allocator, AttachedDisk device) {
-        var store = new FileReplicaStore(loop, allocator, device, 2, new JournalOptions(null, 256 << 10, 1), _ -> isJournaled);
+        var store = new FileReplicaStore(
+                loop, allocator, device, 2, new JournalOptions(null, 256 << 10, 1), _ -> isJournaled);
         store.setMinInventoryCount(MIN_FILE_COUNT);
         store.setReloadListener(reloadCauses::add);
         return store;
@@ -216,7 +217,8 @@ final class InventoryTest implements StoreFixture.StoreType {
 
     private void sealReplicas(int replicaCount) {
         for (int count = 0; count < replicaCount; count++) {
-            fixture.waitFor(fixture.store.createReplica(createHeader(nextChunkIndex++)).thenCompose(this::sealReplica));
+            fixture.waitFor(
+                    fixture.store.createReplica(createHeader(nextChunkIndex++)).thenCompose(this::sealReplica));
         }
     }
 

@@ -1,11 +1,10 @@
 package io.leasefs.chunkserver.store.journal;
 
-import io.leasefs.chunkserver.store.SealedReplica;
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.leasefs.chunkserver.store.StoreFixture.verifyRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.chunkserver.TestPackets;
+import io.leasefs.chunkserver.store.SealedReplica;
 import io.leasefs.chunkserver.store.StoreFixture;
 import io.leasefs.chunkserver.store.StoredReplica;
 import io.leasefs.chunkserver.store.UnsealedReplica;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What reaches the data disk and when, and what happens if it cannot. */
@@ -173,7 +173,7 @@ final class DestagingTest {
     @CsvSource({"false, false", "false, true", "true, false", "true, true"})
     void sealsAfterAnotherProgramHasTakenAllFreeSpace(boolean isExternal, boolean restarts) throws IOException {
         startStore(isExternal, 128 << 20);
-        int flushCount = 30;
+        long flushCount = 30;
         List<StoredReplica> replicas = new ArrayList<>();
         for (int index = 0; index < 16; index++) {
             UnsealedReplica replica = journal.createReplica(index);
