@@ -25,6 +25,7 @@ final class AcknowledgementChecker implements FileChecker {
     private final FileHistory files;
     private final Map<Envelope.StreamKey, CreateReplica> createsByStream = new HashMap<>();
     private final Map<LeaseKey, Map<SimulatedHost, Long>> flushPointsByLease = new HashMap<>();
+    private final Map<Envelope.StreamKey, Long> pipelineIdsByQuery = new HashMap<>();
     private final Map<Long, Long> commitsByPipelineId = new HashMap<>();
 
     AcknowledgementChecker(FileHistory files) {
@@ -34,6 +35,17 @@ final class AcknowledgementChecker implements FileChecker {
     void observeSend(Envelope envelope) {
         if (envelope.message() instanceof PipelineRequest request && request.hasCreate()) {
             createsByStream.put(envelope.getStreamKey(request.getStreamId()), request.getCreate());
+        } else if (envelope.message() instanceof PipelineRequest request && request.hasQuery()) {
+            pipelineIdsByQuery.put(
+                    envelope.getStreamKey(request.getStreamId()),
+                    request.getQuery().getPipelineId());
+        } else if (envelope.message() instanceof PipelineResponse response
+                && response.getReplicaView().hasCommitted()) {
+            // A head can lose power between a follower's view and the writer's acknowledgement.
+            commitsByPipelineId.merge(
+                    requireNonNull(pipelineIdsByQuery.get(envelope.getStreamKey(response.getStreamId()))),
+                    response.getReplicaView().getCommitted().getFlushPoint(),
+                    Math::max);
         } else if (envelope.message() instanceof PipelineResponse response && response.hasAcknowledged()) {
             CreateReplica create = requireNonNull(createsByStream.get(envelope.getStreamKey(response.getStreamId())));
             long flushPoint = response.getAcknowledged().getFlushPoint();
@@ -41,7 +53,7 @@ final class AcknowledgementChecker implements FileChecker {
                     .computeIfAbsent(new LeaseKey(create.getFileId(), create.getVersion()), _ -> new HashMap<>())
                     .merge(envelope.source(), flushPoint, Math::max);
             if (create.getMemberIndex() == 0) {
-                commitsByPipelineId.put(create.getPipelineId(), flushPoint);
+                commitsByPipelineId.merge(create.getPipelineId(), flushPoint, Math::max);
                 files.recordCommit(create.getFileId(), create.getVersion(), flushPoint);
             }
         }

@@ -290,6 +290,8 @@ final class FaultInjector {
     }
 
     private void replaceDisks(SimulatedChunkServer server, List<SimulatedDisk> disks) {
+        // A disk that was shrunk while it was blank has no room for its format.
+        server.getDisks().forEach(SimulatedDisk::resetCapacity);
         server.replaceDisks(disks);
         takeSnapshot(server);
     }
