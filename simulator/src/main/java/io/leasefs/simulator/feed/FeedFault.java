@@ -22,6 +22,12 @@ enum FeedFault {
     HUNG_DISK,
     /** 5% of one server's messages wait for a retransmission of 200 ms. */
     PACKET_LOSS,
+    /** Every hop takes 10 to 30 ms. */
+    SLOW_NETWORK,
+    /** 2% of all messages stall their connection for up to 60 ms. */
+    JITTER,
+    /** Every disk takes 30 ms per task. */
+    OVERLOAD,
     ROLL_OVER,
     ROLL_OVER_LEADER_PAUSED,
     ROLL_OVER_SERVER_PAUSED,
@@ -73,6 +79,9 @@ enum FeedFault {
                                 .setServiceTime(FeedSimulation.SYNC_TIME.multipliedBy(15)));
             case HUNG_DISK -> server.getDisks().getFirst().stallFor(Duration.ofHours(1));
             case PACKET_LOSS -> delayMessages(cluster, server);
+            case SLOW_NETWORK -> cluster.getNetwork().setLatency(Duration.ofMillis(10), Duration.ofMillis(30));
+            case JITTER -> cluster.getNetwork().setStalls(0.02, Duration.ofMillis(60));
+            case OVERLOAD -> servers.forEach(each -> each.getDisks().getFirst().setServiceTime(Duration.ofMillis(30)));
             case ROLL_OVER_LEADER_PAUSED -> pauseLeader(cluster);
             case NO_LEADER -> cluster.getMetadataServers().forEach(SimulatedNode::pauseProcess);
             case ALL_RESTARTED -> {

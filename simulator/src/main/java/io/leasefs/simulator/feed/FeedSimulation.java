@@ -26,6 +26,7 @@ final class FeedSimulation {
     private static final int FRAMES_PER_FLUSH = 25;
     private static final double LINK_BYTES_PER_SECOND = 45e6;
     private static final Duration CAPPED_SYNC_TIME = Duration.ofMillis(3);
+    private static final Duration JOURNAL_SYNC_TIME = Duration.ofMillis(1);
     private static final long MAX_STALL_NANOS = 150_000_000;
     private static final long STALL_INTERVAL_NANOS = 800_000_000;
     private static final double FEEDS_PER_SERVER = 3.6;
@@ -45,6 +46,7 @@ final class FeedSimulation {
      * The cluster and its load.
      *
      * @param hasVirtualMachines whether disks are token buckets, which are fast but stall often, and the network has delays and stalls
+     * @param hasJournal whether syncs take 1 ms and wait for no read, as on a journal device. Virtual machines still stall.
      * @param isBurst whether a feed writes each second's bytes at once
      * @param hasOnlyFastestFeed whether the load is one feed of 100 Mbit/s at full size, on links whose bytes take time
      */
@@ -54,6 +56,7 @@ final class FeedSimulation {
             int replicaSetsPerServer,
             double loadFactor,
             boolean hasVirtualMachines,
+            boolean hasJournal,
             boolean isBurst,
             boolean hasOnlyFastestFeed) {}
 
@@ -112,13 +115,14 @@ final class FeedSimulation {
     }
 
     private Result runFeeds(int feedCount, FeedFault fault) {
-        cluster.getLogGroup().setMaxCommitDelay(SYNC_TIME);
+        cluster.getLogGroup().setMaxCommitDelay(options.hasJournal ? CAPPED_SYNC_TIME : SYNC_TIME);
         for (SimulatedChunkServer server : cluster.getChunkServers()) {
             SimulatedDisk disk = server.getDisks().getFirst();
-            disk.setServiceTime(options.hasVirtualMachines ? CAPPED_SYNC_TIME : SYNC_TIME);
+            disk.setServiceTime(
+                    options.hasJournal ? JOURNAL_SYNC_TIME : options.hasVirtualMachines ? CAPPED_SYNC_TIME : SYNC_TIME);
             if (options.hasVirtualMachines) {
                 scheduleStall(disk);
-            } else {
+            } else if (!options.hasJournal) {
                 scheduleRead(disk);
             }
         }

@@ -38,6 +38,9 @@ public final class FeedSimulationCommand implements Runnable {
                     "Model syncs of 3 ms with stalls of up to 150 ms, and hops of 1.3 ms with stalls of up to 100 ms.")
     private boolean hasVirtualMachines;
 
+    @Option(names = "--journal", description = "Model a journal device, with syncs of 1 ms.")
+    private boolean hasJournal;
+
     @Option(names = "--burst", description = "Write each second's bytes at once.")
     private boolean isBurst;
 
@@ -71,6 +74,7 @@ public final class FeedSimulationCommand implements Runnable {
                 replicaSetsPerServer,
                 loadFactor,
                 hasVirtualMachines,
+                hasJournal,
                 isBurst,
                 hasOnlyFastestFeed);
         for (FeedFault fault : faults) {

@@ -22,7 +22,7 @@ class FeedSimulationTest {
     })
     void boundsWorstFlushWaitAndResentBytes(FeedFault fault, long maxWaitMillis) {
         FeedSimulation.Result result =
-                FeedSimulation.runSimulation(1, new FeedSimulation.Options(12, 0, 0, 1, false, false, false), fault);
+                FeedSimulation.runSimulation(1, new FeedSimulation.Options(12, 0, 0, 1, false, false, false, false), fault);
 
         assertThat(result.getWait(1)).isLessThan(Duration.ofMillis(maxWaitMillis));
         assertThat((double) result.storedBytes / result.writtenBytes).isBetween(2.9, 3.3);
@@ -32,7 +32,7 @@ class FeedSimulationTest {
     @CsvSource({"3, ZONE_CUT_OFF, 250", "3, RACK_CUT_OFF, 250", "3, NO_LEADER, 150"})
     void boundsWorstFlushWaitInZones(int zoneCount, FeedFault fault, long maxWaitMillis) {
         FeedSimulation.Result result = FeedSimulation.runSimulation(
-                1, new FeedSimulation.Options(12, zoneCount, 0, 1, false, false, false), fault);
+                1, new FeedSimulation.Options(12, zoneCount, 0, 1, false, false, false, false), fault);
 
         assertThat(result.getWait(1)).isLessThan(Duration.ofMillis(maxWaitMillis));
     }
@@ -40,7 +40,7 @@ class FeedSimulationTest {
     @Test
     void frequentStallsUseUpNoReserveThatAnAbsentLeaderRequires() {
         FeedSimulation.Result result = FeedSimulation.runSimulation(
-                1, new FeedSimulation.Options(12, 0, 0, 1, true, false, false), FeedFault.NO_LEADER);
+                1, new FeedSimulation.Options(12, 0, 0, 1, true, false, false, false), FeedFault.NO_LEADER);
 
         assertThat(result.getWait(1)).isLessThan(Duration.ofMillis(400));
     }
