@@ -78,6 +78,10 @@ final class ChunkCreator {
         return attempts.size() > loggingCount;
     }
 
+    boolean isCreating() {
+        return allocation != null || !attempts.isEmpty();
+    }
+
     /** Returns whether the next chunk waits for an answer of the leader. */
     boolean awaitsLeader() {
         return loggingCount > 0 || (attempts.isEmpty() && allocation != null);
@@ -165,8 +169,8 @@ final class ChunkCreator {
             Stage stage = index < loggingCount ? Stage.LOGGING : chunk.isRetired() ? Stage.BROKEN : Stage.CREATED;
             return new CreationQueue.Attempt(stage, ageNanos, false);
         }
-        if (ageNanos >= health.getProbeDelayNanos()) {
-            chunk.probePipeline(health, nowNanos - ageNanos / 2, 0, nowNanos);
+        if (ageNanos >= health.getLongProbeDelayNanos()) {
+            chunk.probePipeline(health.getLongProbeDelayNanos(), nowNanos - ageNanos / 2, 0, nowNanos);
             chunk.suspectSilentMember(nowNanos);
         }
         Set<Long> newSuspectIds = Sets.difference(group.suspects.getSuspectIds(Cause.DISK), attempt.formerSuspectIds);

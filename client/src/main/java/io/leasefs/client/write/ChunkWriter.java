@@ -267,7 +267,7 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
         FlushPhase flushPhase;
         if (window.isEmpty()) {
             flushPhase = FlushPhase.QUEUE;
-        } else if (activeChunk == null || sender.needsChunk()) {
+        } else if (activeChunk == null || (sender.needsChunk() && creator.isCreating())) {
             flushPhase = creator.awaitsLeader() ? FlushPhase.LEADER : FlushPhase.CREATION;
         } else {
             flushPhase = activeChunk.getSentOffset() < flush.flushPoint() ? FlushPhase.WINDOW : FlushPhase.NETWORK;

@@ -213,6 +213,10 @@ final class PacketSender {
         return hedgeIfLate(hasSpareReserve, nowNanos);
     }
 
+    private long getProbeTimeoutNanos() {
+        return isBulkStream ? health.getLongProbeDelayNanos() : health.getProbeDelayNanos();
+    }
+
     private long getBacklogBytes() {
         return window.getEndPosition() - window.getAcknowledgedPosition();
     }
@@ -271,6 +275,10 @@ final class PacketSender {
             if (health.recordCommit(group.eventLoop.getNanoTime(), nowNanos - startNanos) || receivers.size() > 1) {
                 winner.chunk.clearSuspects(Cause.DISK);
             }
+            if (hasFlush && !isBulkStream && !health.equals(group.sharedHealth)) {
+                health.recordFlushLatency(nowNanos - startNanos);
+                group.sharedHealth.recordFlushLatency(nowNanos - startNanos);
+            }
         }
         if (winnerIndex > 0 && receivers.get(0).chunk.probe.isPending()) {
             lossObserver.accept(winner.chunk);
@@ -300,13 +308,13 @@ final class PacketSender {
             // The delay follows the disks of the recent past, which do not explain a missing answer to a probe.
             dueNanos = Math.min(dueNanos, newest.chunk.probe.getDeadlineNanos());
         }
-        long probeNanos = Math.min(dueNanos, startNanos + health.getProbeDelayNanos() * (isBulkStream ? 8 : 1));
+        long probeNanos = Math.min(dueNanos, startNanos + getProbeTimeoutNanos() * (isBulkStream ? 8 : 1));
         if (nowNanos < probeNanos) {
             return Math.min(probeNanos, deadlineNanos);
         }
         // Probes must not add to an overload, so the wait at least doubles from one to the next.
         long minSendNanos = (startNanos + nowNanos) / 2;
-        newest.chunk.probePipeline(health, minSendNanos, newest.getTransferNanos(nowNanos), nowNanos);
+        newest.chunk.probePipeline(getProbeTimeoutNanos(), minSendNanos, newest.getTransferNanos(nowNanos), nowNanos);
         deadlineNanos = Math.min(deadlineNanos, probeZones(newest.chunk.probe, minSendNanos, nowNanos));
         if (nowNanos < dueNanos) {
             return Math.min(dueNanos, deadlineNanos);
@@ -315,11 +323,12 @@ final class PacketSender {
                 && nowNanos - startNanos < (isSilent ? SILENT_PIPELINE_WAIT_NANOS : SLOW_PIPELINE_WAIT_NANOS)) {
             return deadlineNanos;
         }
+        long longDelayNanos = Math.max(delayNanos, health.getLongDelayNanos());
         WriterChunk reserve = findHedgeTarget(Math.max(minSendNanos, dueNanos), mayLackZone, nowNanos);
         if (reserve != null) {
             // If the whole network has become slow, the reserve is no faster than the pipeline that seems late.
             long minHedgeNanos = startNanos
-                    + Math.min(reserve.probe.getRoundTripNanos() * 3 / 2, PipelineHealth.DELAY_FACTOR * delayNanos);
+                    + Math.min(reserve.probe.getRoundTripNanos() * 3 / 2, PipelineHealth.DELAY_FACTOR * longDelayNanos);
             if (nowNanos < minHedgeNanos) {
                 return Math.min(minHedgeNanos, deadlineNanos);
             }
@@ -332,13 +341,14 @@ final class PacketSender {
                 // If the writer's own link has become slow, another window would delay every acknowledgement.
                 reserve.transit.resetChunkLimit();
             }
+            health.recordHedge(nowNanos - startNanos);
             startReceiver(reserve, window.getAcknowledgedPosition(), nowNanos);
             return hedgeIfLate(hasSpareReserve, nowNanos);
         }
         isHedgeOverdue = nowNanos - startNanos
                 >= health.computeCreationDelayNanos(
                         delayNanos, isSilent, !chunks.listReserves().isEmpty());
-        if (nowNanos - startNanos >= PipelineHealth.DELAY_FACTOR * delayNanos) {
+        if (nowNanos - startNanos >= PipelineHealth.DELAY_FACTOR * longDelayNanos) {
             // In a small cluster every pipeline may have an old suspect.
             group.suspects.forgetSuspects(nowNanos - startNanos);
         }
@@ -360,7 +370,7 @@ final class PacketSender {
             return dueNanos;
         }
         Iterables.limit(chunks.rankReserves(MAX_CANDIDATE_COUNT), MAX_CANDIDATE_COUNT + standbyCount)
-                .forEach(chunk -> chunk.probePipeline(health, minSendNanos, 0, nowNanos));
+                .forEach(chunk -> chunk.probePipeline(getProbeTimeoutNanos(), minSendNanos, 0, nowNanos));
         return NEVER;
     }
 
@@ -375,7 +385,7 @@ final class PacketSender {
         var candidates = new ArrayList<WriterChunk>();
         for (WriterChunk chunk : chunks.rankReserves(MAX_CANDIDATE_COUNT)) {
             if (candidates.size() < MAX_CANDIDATE_COUNT) {
-                chunk.probePipeline(health, minSendNanos, 0, nowNanos);
+                chunk.probePipeline(getProbeTimeoutNanos(), minSendNanos, 0, nowNanos);
                 if (!chunk.hasAnyMember(suspectIds) && nowNanos < chunk.probe.getDeadlineNanos()) {
                     candidates.add(chunk);
                 }

@@ -10,11 +10,24 @@ import java.time.Duration;
  * <p>The hedge delay follows 1.5 times the time that winning pipelines took. A fault that a hedge escapes therefore does
  * not raise it, while an overload of the whole cluster does, which ends the hedging. The probe delay follows 1.5 times the
  * round trip of a probe, which involves no disk, so slow disks do not delay the detection of a silent server.
+ *
+ * <p>Both have a floor that follows the mean latency, because one stream has too few samples to know its tail. A hedge
+ * below the highest floor is <i>early</i>. Early hedges have a budget, which bounds their cost on a jittery network.
  */
 final class PipelineHealth {
 
-    private static final long MIN_DELAY_NANOS = Duration.ofMillis(80).toNanos();
-    private static final long MIN_PROBE_DELAY_NANOS = MIN_DELAY_NANOS / 2;
+    private static final long MIN_FLOOR_NANOS = Duration.ofMillis(24).toNanos();
+
+    /** Suits hard disks. Creations, bulk writes and flushes without a leader never use a lower floor. */
+    private static final long MAX_FLOOR_NANOS = Duration.ofMillis(80).toNanos();
+
+    private static final int FLOOR_PER_MEAN_LATENCY = 4;
+    private static final int MEAN_SAMPLE_COUNT = 8;
+
+    /** The budget grows by one early hedge in this interval. */
+    private static final long EARLY_HEDGE_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
+
+    private static final long MAX_BUDGET_NANOS = 8 * EARLY_HEDGE_INTERVAL_NANOS;
     private static final long MAX_DELAY_NANOS = Duration.ofSeconds(10).toNanos();
     private static final double DECAY_NANOS = Duration.ofSeconds(6).toNanos();
 
@@ -23,13 +36,16 @@ final class PipelineHealth {
 
     private static final double HEDGE_BACKOFF_FACTOR = 1.5;
 
-    private long delayNanos = MIN_DELAY_NANOS;
-    private long probeDelayNanos = MIN_PROBE_DELAY_NANOS;
+    private long meanLatencyNanos = MAX_FLOOR_NANOS / FLOOR_PER_MEAN_LATENCY;
+    private long budgetNanos = MAX_BUDGET_NANOS;
+    private long delayNanos = MIN_FLOOR_NANOS;
+    private long probeDelayNanos = MIN_FLOOR_NANOS / 2;
     private long lastCommitNanos;
     private long lastAnswerNanos;
 
     PipelineHealth createCopy() {
         var copy = new PipelineHealth();
+        copy.meanLatencyNanos = meanLatencyNanos;
         copy.delayNanos = delayNanos;
         copy.probeDelayNanos = probeDelayNanos;
         copy.lastCommitNanos = lastCommitNanos;
@@ -38,23 +54,35 @@ final class PipelineHealth {
 
     /** Records that a pipeline committed {@code latencyNanos} after its transfer, and returns whether that was within the delay. */
     boolean recordCommit(long nowNanos, long latencyNanos) {
-        boolean isPrompt = latencyNanos < delayNanos;
-        delayNanos = adaptDelay(delayNanos, MIN_DELAY_NANOS, latencyNanos, nowNanos - lastCommitNanos);
+        boolean isPrompt = latencyNanos < getLongDelayNanos();
+        delayNanos = adaptDelay(delayNanos, getLongDelayNanos(), MIN_FLOOR_NANOS, latencyNanos, nowNanos - lastCommitNanos);
         probeDelayNanos = Math.min(probeDelayNanos, delayNanos);
+        budgetNanos = Math.min(MAX_BUDGET_NANOS, budgetNanos + Math.abs(nowNanos - lastCommitNanos));
         lastCommitNanos = nowNanos;
         return isPrompt;
     }
 
+    /** Records the same latency, if a flush waited for it. */
+    void recordFlushLatency(long latencyNanos) {
+        meanLatencyNanos += (Longs.constrainToRange(latencyNanos, 0, MAX_FLOOR_NANOS) - meanLatencyNanos) / MEAN_SAMPLE_COUNT;
+    }
+
+    void recordHedge(long waitNanos) {
+        if (waitNanos < MAX_FLOOR_NANOS) {
+            budgetNanos = Math.max(0, budgetNanos - EARLY_HEDGE_INTERVAL_NANOS);
+        }
+    }
+
     void recordAnswer(long nowNanos, long roundTripNanos) {
-        probeDelayNanos =
-                adaptDelay(probeDelayNanos, MIN_PROBE_DELAY_NANOS, roundTripNanos, nowNanos - lastAnswerNanos);
+        probeDelayNanos = adaptDelay(
+                probeDelayNanos, getLongProbeDelayNanos(), MIN_FLOOR_NANOS / 2, roundTripNanos, nowNanos - lastAnswerNanos);
         lastAnswerNanos = nowNanos;
     }
 
-    /** Moves a delay toward 1.5 times {@code latencyNanos}, quickly upward and slowly downward. */
-    private static long adaptDelay(long nanos, long minNanos, long latencyNanos, long intervalNanos) {
+    /** Moves a delay toward 1.5 times {@code latencyNanos}, quickly upward and slowly downward. An outlier counts as four times {@code longNanos}. */
+    private static long adaptDelay(long nanos, long longNanos, long minNanos, long latencyNanos, long intervalNanos) {
         long sampleNanos =
-                Longs.constrainToRange(latencyNanos * 3 / 2, minNanos, Math.min(DELAY_FACTOR * nanos, MAX_DELAY_NANOS));
+                Longs.constrainToRange(latencyNanos * 3 / 2, minNanos, Math.min(DELAY_FACTOR * longNanos, MAX_DELAY_NANOS));
         double retainedShare = sampleNanos > nanos ? 0.5 : StrictMath.exp(-Math.abs(intervalNanos) / DECAY_NANOS);
         return sampleNanos + (long) ((nanos - sampleNanos) * retainedShare);
     }
@@ -66,22 +94,40 @@ final class PipelineHealth {
      * @param isLeaderAbsent whether a spent reserve cannot be replaced
      */
     long computeDelayNanos(int hedgeCount, boolean isFlush, boolean isLeaderAbsent) {
-        long nanos = delayNanos * (isFlush ? 1 : DELAY_FACTOR) * (isLeaderAbsent ? DELAY_FACTOR : 1);
+        long nanos = isFlush && !isLeaderAbsent
+                ? Math.max(delayNanos, getFloorNanos())
+                : getLongDelayNanos() * (isFlush ? 1 : DELAY_FACTOR) * (isLeaderAbsent ? DELAY_FACTOR : 1);
         return (long) (nanos * StrictMath.pow(HEDGE_BACKOFF_FACTOR, Math.min(hedgeCount, 8)));
     }
 
     /** Returns the wait after which a hedge without a target gets a new chunk. A first flush may just be one of thousands. */
     long computeCreationDelayNanos(long hedgeDelayNanos, boolean isSilent, boolean hasReserves) {
-        return isSilent ? DELAY_FACTOR * probeDelayNanos : hedgeDelayNanos * (hasReserves ? 1 : 2);
+        return isSilent ? DELAY_FACTOR * getProbeDelayNanos() : hasReserves ? hedgeDelayNanos : 2 * Math.max(hedgeDelayNanos, MAX_FLOOR_NANOS);
     }
 
     /** Returns the wait after which a pipeline is probed although it is not late. A member has as long again to answer. */
     long getProbeDelayNanos() {
-        return probeDelayNanos;
+        return Math.max(probeDelayNanos, getFloorNanos() / 2);
+    }
+
+    /** Returns the probe delay for a pipeline that may still be connecting, or that carries a bulk write. */
+    long getLongProbeDelayNanos() {
+        return Math.max(probeDelayNanos, MAX_FLOOR_NANOS / 2);
     }
 
     /** Without a suspect, the next attempt is no more promising, and would add to an overload. */
     long getCreationTimeoutNanos(boolean isUrgent, boolean hasSuspect) {
-        return isUrgent && hasSuspect ? 3 * probeDelayNanos : 24 * delayNanos;
+        return isUrgent && hasSuspect ? 3 * getLongProbeDelayNanos() : 24 * getLongDelayNanos();
+    }
+
+    /** Returns the hedge delay at the highest floor. */
+    long getLongDelayNanos() {
+        return Math.max(delayNanos, MAX_FLOOR_NANOS);
+    }
+
+    private long getFloorNanos() {
+        return budgetNanos < EARLY_HEDGE_INTERVAL_NANOS
+                ? MAX_FLOOR_NANOS
+                : Longs.constrainToRange(FLOOR_PER_MEAN_LATENCY * meanLatencyNanos, MIN_FLOOR_NANOS, MAX_FLOOR_NANOS);
     }
 }

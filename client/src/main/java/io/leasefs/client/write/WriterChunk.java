@@ -210,8 +210,8 @@ final class WriterChunk implements WriteStream.Listener {
     }
 
     /** Sends a probe behind bytes that take {@code transferNanos}, unless one was sent at {@code minSendNanos} or later. */
-    void probePipeline(PipelineHealth health, long minSendNanos, long transferNanos, long nowNanos) {
-        if (probe.startProbe(minSendNanos, nowNanos, transferNanos, health.getProbeDelayNanos())) {
+    void probePipeline(long timeoutNanos, long minSendNanos, long transferNanos, long nowNanos) {
+        if (probe.startProbe(minSendNanos, nowNanos, transferNanos, timeoutNanos)) {
             sendProbe();
         }
     }
