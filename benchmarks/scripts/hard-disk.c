@@ -1,8 +1,8 @@
 // Preloaded into a chunk server, it delays the I/O below one directory as a hard disk without a cache would: requests
 // are served one at a time in arrival order, a read costs one seek, a sync three, and the platter moves 157 MB/s.
 //   cc -O2 -shared -fPIC hard-disk.c -o hard-disk.so
-// HARD_DISK_DIRECTORY is the absolute path of that directory. HARD_DISK_CONTROL names a file of one byte, which
-// multiplies the seek time and may change at any moment. While the byte is 0, the disk hangs.
+// HARD_DISK_DIRECTORY is the absolute path of that directory. HARD_DISK_CONTROL names a file whose first byte
+// multiplies the seek time and may change at any moment. While the byte is 0, the disk hangs. An optional second byte adds milliseconds to each sync of the SSD.
 // A direct write of a replica's file is served at once, with a seek unless it continues the previous request. Other writes are charged at the next sync.
 // HARD_DISK_OVERWRITE_SEEKS, if set, is the number of seeks in the sync of a journal, which is overwritten after its first pass.
 // HARD_DISK_CACHES_JOURNAL, if set, makes the reads of a journal on the hard disk free, as the page cache does for bytes that were just written.
@@ -149,7 +149,7 @@ static void charge_writeback(int file, enum file_kind kind, long unused_count, l
 
 static void charge_sync(int file, enum file_kind kind, long unused_count, long unused_position) {
     if (kind == ON_JOURNAL_DISK) {
-        serve_journal_request(JOURNAL_DISK_SYNC_NANOS, atomic_exchange(&journal_dirty_bytes, 0));
+        serve_journal_request(JOURNAL_DISK_SYNC_NANOS + seek_factor[1] * 1000000L, atomic_exchange(&journal_dirty_bytes, 0));
         return;
     }
     if (shares_commits && kind == OTHER_FILE) {

@@ -12,8 +12,8 @@ PACKET_FILTERS = {
     "one-way-cut": {"postrouting": "drop"},
     "packet-loss": {"postrouting": "numgen random mod 100 < 5 drop"},
 }
-# The multiplier of the modelled disk's seek time during each disk fault. See hard-disk.c.
-SEEK_FACTORS = {"slow-disk": 15, "hung-disk": 0}
+# The multiplier of the modelled disk's seek time, and the added milliseconds of a journal's sync, during each disk fault. See hard-disk.c.
+SEEK_FACTORS = {"slow-disk": (15, 0), "hung-disk": (0, 0), "slow-journal": (1, 200)}
 NETWORK_ACTIONS = [*PACKET_FILTERS, "slow-link"]
 
 
@@ -41,9 +41,9 @@ def disturb_network(action: str) -> Iterator[None]:
 @contextmanager
 def disturb_disk(action: str, control_path: Path) -> Iterator[None]:
     with control_path.open("r+b", buffering=0) as control:
-        control.write(bytes([SEEK_FACTORS[action]]))
+        control.write(bytes(SEEK_FACTORS[action]))
         try:
             yield
         finally:
             control.seek(0)
-            control.write(bytes([1]))
+            control.write(bytes([1, 0]))

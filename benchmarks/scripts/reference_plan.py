@@ -73,6 +73,8 @@ SCENARIOS = {
 DEFAULT_SCENARIO_NAMES = list(SCENARIOS)
 SCENARIOS |= {"zone-paused": Scenario("pause", "zone"), "zone-cut-off": Scenario("cut-off", "zone")}
 SCENARIOS["zone-killed"] = Scenario("kill", "zone", fault_seconds=86_400)
+# It has an effect only with a journal directory.
+SCENARIOS["slow-journal"] = Scenario("slow-journal")
 # At 20,000 edits per second each metadata server writes an image within this period.
 SCENARIOS["image"] = Scenario(period_seconds=110)
 SCENARIOS |= dict.fromkeys(
