@@ -21,11 +21,13 @@ final class FlushTimer {
     }
 
     /** Adds the timings of the flush point that arrived at {@code arrivalNanos} to its acknowledgement. */
-    void addTimings(PipelineResponse.Builder response, long arrivalNanos, LoopDelayMeter loopDelay) {
+    void addTimings(PipelineResponse.Builder response, long arrivalNanos, PipelineService service) {
+        long syncNanos = Math.max(syncEndNanos, arrivalNanos) - arrivalNanos;
+        service.recentSyncs.recordSync(syncNanos, service.loop.getNanoTime());
         response.addTimings(MemberTiming.newBuilder()
-                        .setSyncMicros(toMicros(Math.max(syncEndNanos, arrivalNanos) - arrivalNanos))
+                        .setSyncMicros(toMicros(syncNanos))
                         .setDownstreamMicros(toMicros(Math.max(downstreamEndNanos, arrivalNanos) - arrivalNanos))
-                        .setLoopDelayMicros(toMicros(loopDelay.getDelayNanos(arrivalNanos))))
+                        .setLoopDelayMicros(toMicros(service.loopDelay.getDelayNanos(arrivalNanos))))
                 .addAllTimings(downstreamTimings);
     }
 

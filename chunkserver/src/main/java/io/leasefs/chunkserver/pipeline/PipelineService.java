@@ -33,6 +33,7 @@ public final class PipelineService {
     final WatchRegistry watches;
     final WriteBufferLimiter bufferLimiter;
     final LoopDelayMeter loopDelay;
+    final RecentSyncs recentSyncs = new RecentSyncs();
     final WriteStatistics statistics = new WriteStatistics();
 
     /** The write and query streams of all connections. */

@@ -219,6 +219,7 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
             status.setDownstreamSilenceNanos(downstream.getSilenceNanos());
             downstream.sendProbe();
         }
+        status.setRecentSyncMicros(service.recentSyncs.getMeanMicros(service.loop.getNanoTime()));
         onMemberStatus(status.build());
     }
 
@@ -416,7 +417,7 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
         service.statistics.writtenBytes += releasedBytes;
         PipelineResponse.Builder response = PipelineResponse.newBuilder().setAcknowledged(acknowledged);
         if (acknowledged.getFlushPoint() == acknowledged.getEndOffset()) {
-            flushTimer.addTimings(response, arrivalNanos, service.loopDelay);
+            flushTimer.addTimings(response, arrivalNanos, service);
         }
         session.sendResponse(streamId, response);
         if (isHead()) {

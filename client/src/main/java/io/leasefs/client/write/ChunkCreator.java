@@ -15,6 +15,7 @@ import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.Pipeline;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -42,8 +43,8 @@ final class ChunkCreator {
     /** In index order, from {@code nextChunkIndex}. The edit of the first {@code loggingCount} is in flight. */
     private final List<Attempt> attempts = new ArrayList<>(0);
 
-    /** Only the first allocation has them. */
-    private List<Long> preferredIds;
+    /** Each allocation of a regular chunk takes the next one. */
+    private final Iterator<List<Long>> preferredPipelines;
 
     private int loggingCount;
     private int nextChunkIndex;
@@ -57,14 +58,14 @@ final class ChunkCreator {
             WriterGroup group,
             WriterLease lease,
             int nextChunkIndex,
-            List<Long> preferredIds,
+            List<List<Long>> preferredPipelines,
             LongSupplier waitClock,
             WriterChunk.Listener listener) {
         this.group = group;
         this.lease = lease;
         this.listener = listener;
         this.nextChunkIndex = nextChunkIndex;
-        this.preferredIds = preferredIds;
+        this.preferredPipelines = preferredPipelines.iterator();
         this.waitClock = waitClock;
         this.loop = group.eventLoop;
     }
@@ -101,8 +102,10 @@ final class ChunkCreator {
         AllocatePipeline.Builder request = AllocatePipeline.newBuilder()
                 .setLease(lease.lease())
                 .setOmittedZone(omittedZone)
-                .addAllPreferredStorageIds(preferredIds)
                 .addAllSuspectStorageIds(state.suspectIds());
+        if (omittedZone.isEmpty() && preferredPipelines.hasNext()) {
+            request.addAllPreferredStorageIds(preferredPipelines.next());
+        }
         if (state.isUrgent()) {
             request.addAllSilentStorageIds(group.suspects.getSuspectIds(Cause.CONNECTION));
         }
@@ -117,7 +120,6 @@ final class ChunkCreator {
         allocation = group.metadata
                 .withToken(lease.session().getToken())
                 .callLeader(MetadataRequest.newBuilder().setAllocate(request));
-        preferredIds = List.of();
         group.loop.handleResult(
                 allocation,
                 response -> startAttempt(response.getPipeline(), !omittedZone.isEmpty(), state, filter),

@@ -98,9 +98,9 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
         this.window = new SendWindow(grant.getLength(), buffer::releaseBatch);
         this.planner = new ReservePlanner(chunkSizeBytes, loop.getRandom());
         this.sender = new PacketSender(group, chunks, window, this::recordHedge);
-        List<Long> preferredIds = group.releasedPipelines.isEmpty() ? List.of() : group.releasedPipelines.remove();
+        List<List<Long>> preferredPipelines = group.releasedPipelines.isEmpty() ? List.of() : group.releasedPipelines.remove();
         this.creator =
-                new ChunkCreator(group, lease, grant.getNextChunkIndex(), preferredIds, waitClock::getNanos, this);
+                new ChunkCreator(group, lease, grant.getNextChunkIndex(), preferredPipelines, waitClock::getNanos, this);
         this.sealer = new ChunkSealer(group, lease, chunks, window, buffer.captureRuns, this);
     }
 
@@ -391,7 +391,7 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
             reserveResult.complete(null);
         }
         if (needsReserves) {
-            chunks.rankReserves(1).stream().findFirst().ifPresent(chunk -> group.releasePipeline(chunk.memberIds));
+            group.releasePipelines(chunks.listReusablePipelines());
             group.closeQueue.submitClose(() -> sendClose(group.closeQueue::finishClose));
         } else {
             sendClose(() -> {});

@@ -1,6 +1,7 @@
 package io.leasefs.client.write;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** A writer's logged, unsealed chunks in index order: retired ones, those that receive packets, and reserved ones. */
@@ -34,6 +35,15 @@ final class OpenChunks {
         listReserves().forEach(chunk -> (chunk.placement.isStandby() ? standbys : reserves).add(chunk));
         reserves.addAll(Math.min(regularCount, reserves.size()), standbys);
         return reserves;
+    }
+
+    /** Returns the members of the regular reserves, and then those of the active chunk. */
+    List<List<Long>> listReusablePipelines() {
+        return chunks.stream()
+                .filter(chunk -> !chunk.isRetired() && !chunk.placement.isStandby())
+                .sorted(Comparator.comparing(chunk -> !chunk.isReserved()))
+                .map(chunk -> chunk.memberIds)
+                .toList();
     }
 
     List<WriterChunk> listStandbys() {

@@ -324,11 +324,11 @@ final class PacketSender {
             return deadlineNanos;
         }
         long longDelayNanos = Math.max(delayNanos, health.getLongDelayNanos());
-        WriterChunk reserve = findHedgeTarget(Math.max(minSendNanos, dueNanos), mayLackZone, nowNanos);
+        WriterChunk reserve = findHedgeTarget(Math.max(minSendNanos, dueNanos), nowNanos - startNanos + delayNanos, mayLackZone, nowNanos);
         if (reserve != null) {
-            // If the whole network has become slow, the reserve is no faster than the pipeline that seems late.
+            // If the whole network or all disks have become slow, the reserve is no faster than the pipeline that seems late.
             long minHedgeNanos = startNanos
-                    + Math.min(reserve.probe.getRoundTripNanos() * 3 / 2, PipelineHealth.DELAY_FACTOR * longDelayNanos);
+                    + Math.min(reserve.probe.estimateFlushNanos() * 3 / 2, PipelineHealth.DELAY_FACTOR * longDelayNanos);
             if (nowNanos < minHedgeNanos) {
                 return Math.min(minHedgeNanos, deadlineNanos);
             }
@@ -378,9 +378,10 @@ final class PacketSender {
      * Probes the next reserves, and returns the first without a suspect once it has answered, which proves that the writer
      * itself is not cut off. A later one may answer sooner, but skipped reserves are lost.
      *
+     * @param maxFlushNanos a reserve that is expected to take longer is skipped, unless all are
      * @param mayLackZone whether a standby with a slow disk is better than a new chunk, which may need a new leader
      */
-    private @Nullable WriterChunk findHedgeTarget(long minSendNanos, boolean mayLackZone, long nowNanos) {
+    private @Nullable WriterChunk findHedgeTarget(long minSendNanos, long maxFlushNanos, boolean mayLackZone, long nowNanos) {
         Set<Long> suspectIds = getSuspectIds();
         var candidates = new ArrayList<WriterChunk>();
         for (WriterChunk chunk : chunks.rankReserves(MAX_CANDIDATE_COUNT)) {
@@ -396,6 +397,10 @@ final class PacketSender {
                     .filter(chunk -> !chunk.probe.isPending())
                     .forEach(candidates::add);
         }
-        return candidates.isEmpty() || candidates.get(0).probe.isPending() ? null : candidates.get(0);
+        return candidates.stream()
+                .min(Comparator.comparing(
+                        chunk -> !chunk.probe.isPending() && chunk.probe.estimateFlushNanos() > maxFlushNanos))
+                .filter(chunk -> !chunk.probe.isPending())
+                .orElse(null);
     }
 }

@@ -102,7 +102,9 @@ final class PipelineHealth {
 
     /** Returns the wait after which a hedge without a target gets a new chunk. A first flush may just be one of thousands. */
     long computeCreationDelayNanos(long hedgeDelayNanos, boolean isSilent, boolean hasReserves) {
-        return isSilent ? DELAY_FACTOR * getProbeDelayNanos() : hasReserves ? hedgeDelayNanos : 2 * Math.max(hedgeDelayNanos, MAX_FLOOR_NANOS);
+        return isSilent
+                ? DELAY_FACTOR * getLongProbeDelayNanos()
+                : Math.max(hedgeDelayNanos, MAX_FLOOR_NANOS) * (hasReserves ? 1 : 2);
     }
 
     /** Returns the wait after which a pipeline is probed although it is not late. A member has as long again to answer. */

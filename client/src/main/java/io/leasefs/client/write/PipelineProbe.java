@@ -13,6 +13,9 @@ final class PipelineProbe {
 
     private long roundTripNanos;
 
+    /** The longest recent sync that a member has reported since the head's last answer. */
+    private long syncNanos;
+
     /** Returns whether to send a probe, because none was sent since {@code minSendNanos}. A repetition keeps the deadline. */
     boolean startProbe(long minSendNanos, long nowNanos, long transferNanos, long timeoutNanos) {
         if (sendNanos >= minSendNanos) {
@@ -28,7 +31,8 @@ final class PipelineProbe {
     }
 
     /** Returns whether the answer of {@code memberIndex} is the last missing one. */
-    boolean recordAnswer(int memberIndex) {
+    boolean recordAnswer(int memberIndex, long memberSyncNanos) {
+        syncNanos = Math.max(memberIndex == 0 ? 0 : syncNanos, memberSyncNanos);
         if (memberIndex != answerCount || ++answerCount < Protocols.REPLICA_COUNT) {
             return false;
         }
@@ -67,6 +71,11 @@ final class PipelineProbe {
     /** Returns the time that the last complete probe took, or 0. */
     long getRoundTripNanos() {
         return roundTripNanos;
+    }
+
+    /** Returns how long a small flush would take on this pipeline, by its last answers. */
+    long estimateFlushNanos() {
+        return roundTripNanos + syncNanos;
     }
 
     /** Returns the index of the first member without an answer. Those behind it may never have received the probe. */

@@ -256,7 +256,7 @@ final class WriterChunk implements WriteStream.Listener {
             transit.recordAnswer();
         }
         if (isMember(status)) {
-            if (probe.recordAnswer(status.getMemberIndex()) && isCreated) {
+            if (probe.recordAnswer(status.getMemberIndex(), status.getRecentSyncMicros() * 1000L) && isCreated) {
                 listener.onProbeAnswered(probe);
             }
             suspects.clearSuspect(memberIds.get(status.getMemberIndex()), Cause.CONNECTION);

@@ -37,8 +37,8 @@ public final class WriterGroup {
     final SlowFlushLog slowFlushLog = new SlowFlushLog();
     final CloseQueue closeQueue;
 
-    /** The next pipelines of the recordings that have just closed. A new file takes one over, and with it three connections. */
-    final Queue<List<Long>> releasedPipelines = new ArrayDeque<>();
+    /** The pipelines of each recording that has just closed. A new file takes them over, and with them their connections. */
+    final Queue<List<List<Long>>> releasedPipelines = new ArrayDeque<>();
 
     private final AtomicInteger writerCount = new AtomicInteger();
     private final Runnable exhaustionHandler;
@@ -131,9 +131,9 @@ public final class WriterGroup {
         return false;
     }
 
-    void releasePipeline(List<Long> memberIds) {
-        releasedPipelines.add(memberIds);
-        eventLoop.schedule(ROLL_OVER_NANOS, () -> releasedPipelines.remove(memberIds));
+    void releasePipelines(List<List<Long>> pipelines) {
+        releasedPipelines.add(pipelines);
+        eventLoop.schedule(ROLL_OVER_NANOS, () -> releasedPipelines.remove(pipelines));
     }
 
     void removeWriter(ChunkWriter writer) {
