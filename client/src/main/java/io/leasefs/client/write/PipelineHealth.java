@@ -22,7 +22,7 @@ final class PipelineHealth {
     private static final long MAX_FLOOR_NANOS = Duration.ofMillis(80).toNanos();
 
     private static final int FLOOR_PER_MEAN_LATENCY = 4;
-    private static final int MEAN_SAMPLE_COUNT = 8;
+    private static final int MEAN_SAMPLE_COUNT = 4;
 
     /** The budget grows by one early hedge in this interval. */
     private static final long EARLY_HEDGE_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
@@ -38,7 +38,7 @@ final class PipelineHealth {
 
     private long meanLatencyNanos = MAX_FLOOR_NANOS / FLOOR_PER_MEAN_LATENCY;
     private long budgetNanos = MAX_BUDGET_NANOS;
-    private long delayNanos = MIN_FLOOR_NANOS;
+    private long delayNanos = MAX_FLOOR_NANOS;
     private long probeDelayNanos = MIN_FLOOR_NANOS / 2;
     private long lastCommitNanos;
     private long lastAnswerNanos;
@@ -55,7 +55,7 @@ final class PipelineHealth {
     /** Records that a pipeline committed {@code latencyNanos} after its transfer, and returns whether that was within the delay. */
     boolean recordCommit(long nowNanos, long latencyNanos) {
         boolean isPrompt = latencyNanos < getLongDelayNanos();
-        delayNanos = adaptDelay(delayNanos, getLongDelayNanos(), MIN_FLOOR_NANOS, latencyNanos, nowNanos - lastCommitNanos);
+        delayNanos = adaptDelay(delayNanos, getFloorNanos(), latencyNanos, nowNanos - lastCommitNanos);
         probeDelayNanos = Math.min(probeDelayNanos, delayNanos);
         budgetNanos = Math.min(MAX_BUDGET_NANOS, budgetNanos + Math.abs(nowNanos - lastCommitNanos));
         lastCommitNanos = nowNanos;
@@ -75,14 +75,14 @@ final class PipelineHealth {
 
     void recordAnswer(long nowNanos, long roundTripNanos) {
         probeDelayNanos = adaptDelay(
-                probeDelayNanos, getLongProbeDelayNanos(), MIN_FLOOR_NANOS / 2, roundTripNanos, nowNanos - lastAnswerNanos);
+                getProbeDelayNanos(), MIN_FLOOR_NANOS / 2, roundTripNanos, nowNanos - lastAnswerNanos);
         lastAnswerNanos = nowNanos;
     }
 
-    /** Moves a delay toward 1.5 times {@code latencyNanos}, quickly upward and slowly downward. An outlier counts as four times {@code longNanos}. */
-    private static long adaptDelay(long nanos, long longNanos, long minNanos, long latencyNanos, long intervalNanos) {
+    /** Moves a delay toward 1.5 times {@code latencyNanos}, quickly upward and slowly downward. */
+    private static long adaptDelay(long nanos, long minNanos, long latencyNanos, long intervalNanos) {
         long sampleNanos =
-                Longs.constrainToRange(latencyNanos * 3 / 2, minNanos, Math.min(DELAY_FACTOR * longNanos, MAX_DELAY_NANOS));
+                Longs.constrainToRange(latencyNanos * 3 / 2, minNanos, Math.min(DELAY_FACTOR * Math.max(nanos, MAX_FLOOR_NANOS / 2), MAX_DELAY_NANOS));
         double retainedShare = sampleNanos > nanos ? 0.5 : StrictMath.exp(-Math.abs(intervalNanos) / DECAY_NANOS);
         return sampleNanos + (long) ((nanos - sampleNanos) * retainedShare);
     }
