@@ -13,6 +13,7 @@ import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.FileLease;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.Pipeline;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,8 +31,8 @@ public final class MetadataClient {
     private static final Duration DIRECT_CALL_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(3);
 
-    /** The result of an edit, and the session that holds any lease that it granted. */
-    public record EditOutcome(Session session, EditResult result) {}
+    /** The result of an edit, the session that holds any lease that it granted, and a pipeline for that lease, which may have no members. */
+    public record EditOutcome(Session session, EditResult result, Pipeline firstPipeline) {}
 
     private final ClientLoop loop;
     private final Network network;
@@ -126,7 +127,12 @@ public final class MetadataClient {
      * a lease that the edit grants is abandoned.
      */
     public CompletableFuture<EditOutcome> applyEdit(EditRequest.Builder edit) {
-        return loop.submit(result -> applyInCurrentSession(editCount.getAndIncrement(), edit, result));
+        return applyEdit(MetadataRequest.newBuilder().setEdit(edit).build());
+    }
+
+    /** Like {@link #applyEdit(EditRequest.Builder)}, for a request that may have a {@code first_allocation}. */
+    public CompletableFuture<EditOutcome> applyEdit(MetadataRequest request) {
+        return loop.submit(result -> applyInCurrentSession(editCount.getAndIncrement(), request, result));
     }
 
     /**
@@ -136,12 +142,12 @@ public final class MetadataClient {
      */
     public CompletableFuture<EditResult> applyLeaseEdit(Session session, EditRequest.Builder edit, boolean hasTimeout) {
         return loop.submit(result -> {
-            MetadataCall call = createEditCall(edit, hasTimeout ? operationTimeout.toNanos() : MetadataCall.NO_TIMEOUT);
+            MetadataCall call = createEditCall(MetadataRequest.newBuilder().setEdit(edit), hasTimeout ? operationTimeout.toNanos() : MetadataCall.NO_TIMEOUT);
             startEdit(
                     session,
                     call,
                     result,
-                    value -> result.complete(value),
+                    response -> result.complete(response.getEditResult()),
                     () -> result.completeExceptionally(createLeaseLost()));
         });
     }
@@ -178,7 +184,7 @@ public final class MetadataClient {
     }
 
     private void applyInCurrentSession(
-            long editIndex, EditRequest.Builder edit, CompletableFuture<EditOutcome> result) {
+            long editIndex, MetadataRequest request, CompletableFuture<EditOutcome> result) {
         if (isClosing.get()) {
             result.completeExceptionally(Failures.createClientClosed());
             return;
@@ -187,14 +193,15 @@ public final class MetadataClient {
             if (error != null) {
                 result.completeExceptionally(Failures.unwrapError(error));
             } else if (!result.isDone()) {
-                applyInSession(session, editIndex, edit, result);
+                applyInSession(session, editIndex, request, result);
             }
         });
     }
 
     private void applyInSession(
-            Session session, long editIndex, EditRequest.Builder edit, CompletableFuture<EditOutcome> result) {
-        MetadataCall call = createEditCall(edit, operationTimeout.toNanos());
+            Session session, long editIndex, MetadataRequest request, CompletableFuture<EditOutcome> result) {
+        MetadataCall call = createEditCall(request.toBuilder(), operationTimeout.toNanos());
+        EditRequest edit = request.getEdit();
         if (edit.hasCreate() || edit.hasAppendPath() || edit.hasResumeUpload()) {
             // The edit may have granted a lease although its caller got no result. The session's renewals would keep
             // that lease forever, so it is abandoned.
@@ -205,14 +212,15 @@ public final class MetadataClient {
                 loop.trySubmit(() -> call.result.cancel(false));
             }
         });
-        Consumer<EditResult> successHandler = value -> {
-            if (!result.complete(new EditOutcome(session, value))) {
+        Consumer<MetadataResponse> successHandler = response -> {
+            EditResult value = response.getEditResult();
+            if (!result.complete(new EditOutcome(session, value, response.getFirstPipeline()))) {
                 abandonGrant(session, value);
             } else if (value.hasLease()) {
                 session.addWriter();
             }
         };
-        startEdit(session, call, result, successHandler, () -> applyInCurrentSession(editIndex, edit, result));
+        startEdit(session, call, result, successHandler, () -> applyInCurrentSession(editIndex, request, result));
     }
 
     /** Runs {@code expiredHandler} if the session is gone and the edit is known not to have been applied. */
@@ -220,7 +228,7 @@ public final class MetadataClient {
             Session session,
             MetadataCall call,
             CompletableFuture<?> result,
-            Consumer<EditResult> successHandler,
+            Consumer<MetadataResponse> successHandler,
             Runnable expiredHandler) {
         if (session.isExpired()) {
             expiredHandler.run();
@@ -236,7 +244,7 @@ public final class MetadataClient {
                         "the open file was deleted or replaced, but its writer may still have flushes acknowledged,"
                                 + " because none of its chunk servers has answered the metadata leader"));
             } else if (!response.hasFailure()) {
-                successHandler.accept(response.getEditResult());
+                successHandler.accept(response);
             } else if (!session.detectExpiry(response)) {
                 result.completeExceptionally(LeaseFsException.fromFailure(response.getFailure()));
             } else if (call.attemptCount <= 1) {
@@ -312,8 +320,8 @@ public final class MetadataClient {
         return call.result;
     }
 
-    private static MetadataCall createEditCall(EditRequest.Builder edit, long timeoutNanos) {
-        return new MetadataCall(MetadataRequest.newBuilder().setEdit(edit), timeoutNanos, new CompletableFuture<>());
+    private static MetadataCall createEditCall(MetadataRequest.Builder request, long timeoutNanos) {
+        return new MetadataCall(request, timeoutNanos, new CompletableFuture<>());
     }
 
     private static void forwardResponse(

@@ -205,6 +205,7 @@ final class MetadataPeer implements ConnectionListener<MetadataResponse> {
         isConnecting = false;
         hasNewResponse = true;
         response.getPipeline().getMembersList().forEach(this::addFallbackAddress);
+        response.getFirstPipeline().getMembersList().forEach(this::addFallbackAddress);
         response.getChunkList()
                 .getOpenChunksList()
                 .forEach(chunk -> chunk.getMembersList().forEach(this::addFallbackAddress));

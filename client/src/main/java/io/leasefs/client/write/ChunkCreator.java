@@ -15,7 +15,7 @@ import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.Pipeline;
 import java.util.ArrayList;
-import java.util.Iterator;
+import java.util.Optional;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -43,8 +43,10 @@ final class ChunkCreator {
     /** In index order, from {@code nextChunkIndex}. The edit of the first {@code loggingCount} is in flight. */
     private final List<Attempt> attempts = new ArrayList<>(0);
 
-    /** Each allocation of a regular chunk takes the next one. */
-    private final Iterator<List<Long>> preferredPipelines;
+    private final PreferredPipelines preferredPipelines;
+
+    /** The leading attempts that {@link #advanceAttempts} has found ready to be logged. */
+    private int createdCount;
 
     private int loggingCount;
     private int nextChunkIndex;
@@ -58,14 +60,14 @@ final class ChunkCreator {
             WriterGroup group,
             WriterLease lease,
             int nextChunkIndex,
-            List<List<Long>> preferredPipelines,
+            PreferredPipelines preferredPipelines,
             LongSupplier waitClock,
             WriterChunk.Listener listener) {
         this.group = group;
         this.lease = lease;
         this.listener = listener;
         this.nextChunkIndex = nextChunkIndex;
-        this.preferredPipelines = preferredPipelines.iterator();
+        this.preferredPipelines = preferredPipelines;
         this.waitClock = waitClock;
         this.loop = group.eventLoop;
     }
@@ -99,12 +101,27 @@ final class ChunkCreator {
      * @param omittedZone a zone that the pipeline should do without, or the empty string
      */
     void createChunk(ReservePlanner.State state, String omittedZone, Predicate<ChunkPlacement> filter) {
+        Optional<Pipeline> allocatedPipeline = preferredPipelines.takeAllocatedPipeline(loop.getNanoTime());
+        allocation = allocatedPipeline.isPresent()
+                ? CompletableFuture.completedFuture(
+                        MetadataResponse.newBuilder().setPipeline(allocatedPipeline.get()).build())
+                : requestPipeline(state, omittedZone);
+        group.loop.handleResult(
+                allocation,
+                response -> startAttempt(response.getPipeline(), !omittedZone.isEmpty(), state, filter),
+                error -> {
+                    allocation = null;
+                    reportFailure(error, true);
+                });
+    }
+
+    private CompletableFuture<MetadataResponse> requestPipeline(ReservePlanner.State state, String omittedZone) {
         AllocatePipeline.Builder request = AllocatePipeline.newBuilder()
                 .setLease(lease.lease())
                 .setOmittedZone(omittedZone)
                 .addAllSuspectStorageIds(state.suspectIds());
-        if (omittedZone.isEmpty() && preferredPipelines.hasNext()) {
-            request.addAllPreferredStorageIds(preferredPipelines.next());
+        if (omittedZone.isEmpty()) {
+            request.addAllPreferredStorageIds(preferredPipelines.takeMemberIds());
         }
         if (state.isUrgent()) {
             request.addAllSilentStorageIds(group.suspects.getSuspectIds(Cause.CONNECTION));
@@ -117,19 +134,12 @@ final class ChunkCreator {
                         .forEach(storageId -> pipeline.addMembersBuilder().setStorageId(storageId));
             }
         }
-        allocation = group.metadata
+        return group.metadata
                 .withToken(lease.session().getToken())
                 .callLeader(MetadataRequest.newBuilder().setAllocate(request));
-        group.loop.handleResult(
-                allocation,
-                response -> startAttempt(response.getPipeline(), !omittedZone.isEmpty(), state, filter),
-                error -> {
-                    allocation = null;
-                    reportFailure(error, true);
-                });
     }
 
-    /** Probes, logs and discards attempts.  */
+    /** Probes and discards attempts. {@link #logCreatedChunks} must follow. */
     void advanceAttempts(boolean isUrgent, PipelineHealth health) {
         if (!awaitsReplicas()) {
             return;
@@ -149,9 +159,15 @@ final class ChunkCreator {
             }
             discardAttempts(decision.keepCount());
         }
-        if (decision.logCount() > 0) {
-            logChunks(decision.logCount());
+        createdCount = decision.logCount();
+    }
+
+    /** Logs the created chunks in one edit. Unless one {@code isNeeded}, that waits for the last allocation of a series. */
+    void logCreatedChunks(boolean isNeeded) {
+        if (createdCount > 0 && !isStopped && (isNeeded || allocation == null)) {
+            logChunks(createdCount);
         }
+        createdCount = 0;
     }
 
     /** Abandons every attempt. If one is nevertheless logged, the file's close or recovery seals it empty. */
@@ -218,18 +234,20 @@ final class ChunkCreator {
                     .addAllMemberStorageIds(attempt.chunk.memberIds);
         }
         EditRequest.Builder request = EditRequest.newBuilder().setAddChunks(edit);
+        long startNanos = loop.getNanoTime();
         group.loop.handleResult(
-                group.metadata.applyLeaseEdit(lease.session(), request, false), result -> finishAttempts(), error -> {
+                group.metadata.applyLeaseEdit(lease.session(), request, false), result -> finishAttempts(startNanos), error -> {
                     discardAttempts(0);
                     reportFailure(error, false);
                 });
     }
 
-    private void finishAttempts() {
+    private void finishAttempts(long editStartNanos) {
         for (; loggingCount > 0; loggingCount--) {
             nextChunkIndex++;
             listener.onChunkLogged(attempts.remove(0).chunk);
         }
+        listener.onEditLogged(loop.getNanoTime() - editStartNanos);
         listener.advanceStream();
     }
 

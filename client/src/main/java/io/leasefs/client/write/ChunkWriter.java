@@ -13,7 +13,6 @@ import io.leasefs.protocol.wire.FileLease;
 import io.leasefs.protocol.wire.LeaseGrant;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -80,7 +79,7 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
     /** Set when the first flush has ended, so that it does not wait behind the reserves when all feeds roll over at once. */
     private boolean needsReserves;
 
-    ChunkWriter(WriterGroup group, Session session, LeaseGrant grant, String path) {
+    ChunkWriter(WriterGroup group, Session session, LeaseGrant grant, String path, PreferredPipelines preferredPipelines) {
         this.group = group;
         this.loop = group.eventLoop;
         this.lease = new WriterLease(session, grant.getLease(), grant.getPacketVersion());
@@ -98,7 +97,6 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
         this.window = new SendWindow(grant.getLength(), buffer::releaseBatch);
         this.planner = new ReservePlanner(chunkSizeBytes, loop.getRandom());
         this.sender = new PacketSender(group, chunks, window, this::recordHedge);
-        List<List<Long>> preferredPipelines = group.releasedPipelines.isEmpty() ? List.of() : group.releasedPipelines.remove();
         this.creator =
                 new ChunkCreator(group, lease, grant.getNextChunkIndex(), preferredPipelines, waitClock::getNanos, this);
         this.sealer = new ChunkSealer(group, lease, chunks, window, buffer.captureRuns, this);
@@ -173,6 +171,11 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
     }
 
     @Override
+    public void onEditLogged(long latencyNanos) {
+        planner.recordLeaderLatency(loop.getNanoTime(), latencyNanos);
+    }
+
+    @Override
     public void onAttemptFailed(LeaseFsException cause) {
         LOG.debug("Stream of {} repeats a step: {}", path, cause.getMessage());
         lastProblem = cause.getFailure();
@@ -234,6 +237,7 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
             }
             creator.advanceAttempts(sender.needsChunk() || reserveResult != null, sender.getHealth());
             wakeUpNanos = Math.min(replenishChunks(state), planner.getResumeNanos(loop.getNanoTime()));
+            creator.logCreatedChunks(sender.needsChunk() || chunks.listReserves().isEmpty());
         } else if (!sealer.isBusy()) {
             closeFile();
             return;
@@ -391,7 +395,7 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
             reserveResult.complete(null);
         }
         if (needsReserves) {
-            group.releasePipelines(chunks.listReusablePipelines());
+            group.releasePipelines(new PreferredPipelines(chunks.listReusablePipelines()));
             group.closeQueue.submitClose(() -> sendClose(group.closeQueue::finishClose));
         } else {
             sendClose(() -> {});

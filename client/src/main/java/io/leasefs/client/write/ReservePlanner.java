@@ -28,6 +28,11 @@ public final class ReservePlanner {
     /** A lost failure domain takes reserves from thousands of clients, which must not all replace them at once. */
     private static final long MAX_POSTPONEMENT_NANOS = Duration.ofSeconds(8).toNanos();
 
+    /** An edit takes this long only while the leader has a backlog, as when all feeds roll over. */
+    private static final long BUSY_LEADER_NANOS = Duration.ofMillis(60).toNanos();
+
+    private static final int POSTPONEMENT_PER_LEADER_LATENCY = 30;
+
     /** A weakness must last for 1 to 3 times this before the writer seeks an alternative, and again after a refusal. */
     private static final long ALTERNATIVE_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -95,6 +100,7 @@ public final class ReservePlanner {
     private long alternativeNanos = Long.MAX_VALUE;
     private long standbyRetryNanos = Long.MIN_VALUE;
     private long resumeNanos = Long.MIN_VALUE;
+    private long leaderBusyEndNanos = Long.MIN_VALUE;
 
     public ReservePlanner(long chunkSizeBytes, RandomGenerator random) {
         this.chunkSizeBytes = chunkSizeBytes;
@@ -130,6 +136,14 @@ public final class ReservePlanner {
         resumeNanos = nowNanos + drawDelayNanos();
     }
 
+    /** Records how long an edit took. Reserves then leave a busy leader to the feeds whose packets wait, for a random time in proportion. */
+    void recordLeaderLatency(long nowNanos, long latencyNanos) {
+        if (latencyNanos > BUSY_LEADER_NANOS) {
+            leaderBusyEndNanos = nowNanos
+                    + random.nextLong(Math.min(POSTPONEMENT_PER_LEADER_LATENCY * latencyNanos, MAX_POSTPONEMENT_NANOS));
+        }
+    }
+
     /** Returns whether the writer postpones its seals and creations after {@link #recordZoneLoss}. */
     public boolean isPaused(long nowNanos) {
         return nowNanos < resumeNanos;
@@ -146,6 +160,14 @@ public final class ReservePlanner {
         }
         int reserveCount =
                 (int) state.chunks.stream().filter(Chunk::isRegularReserve).count();
+        long roomBytes = reserveCount * chunkSizeBytes - state.uncoveredBytes;
+        if (nowNanos < leaderBusyEndNanos
+                && roomBytes > Math.max(chunkSizeBytes / 2, estimateCapacityBytes(MIN_REMAINING_OUTAGE_NANOS))
+                && state.isRecording
+                && !state.isUrgent
+                && !state.awaitsReserves) {
+            return new Decision(Action.NONE, leaderBusyEndNanos);
+        }
         int requiredCount = countChunks(state.uncoveredBytes);
         long recheckNanos = Long.MAX_VALUE;
         if (state.isRecording) {

@@ -31,6 +31,9 @@ final class WriterChunk implements WriteStream.Listener {
         /** Delivers a logged chunk, which is retired if its pipeline broke meanwhile. */
         void onChunkLogged(WriterChunk chunk);
 
+        /** Follows {@link #onChunkLogged} with the time that the leader took for that edit. */
+        void onEditLogged(long latencyNanos);
+
         void onAttemptFailed(LeaseFsException cause);
 
         void onProbeAnswered(PipelineProbe probe);

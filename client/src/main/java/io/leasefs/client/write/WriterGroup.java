@@ -9,7 +9,8 @@ import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.EditRequest;
 import java.time.Duration;
-import java.util.ArrayDeque;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import io.leasefs.protocol.wire.MetadataRequest;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
@@ -21,7 +22,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** The writers of one loop, and what they share. The budget and the suspects are shared with the other loops too. */
 public final class WriterGroup {
     private static final long RECLAIM_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
-    private static final long ROLL_OVER_NANOS = Duration.ofSeconds(3).toNanos();
+
+    /** Outlasts a close during a mass roll-over, and ends before an unused connection does. */
+    private static final long ROLL_OVER_NANOS = Duration.ofSeconds(10).toNanos();
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
     final ClientLoop loop;
@@ -38,7 +41,7 @@ public final class WriterGroup {
     final CloseQueue closeQueue;
 
     /** The pipelines of each recording that has just closed. A new file takes them over, and with them their connections. */
-    final Queue<List<List<Long>>> releasedPipelines = new ArrayDeque<>();
+    private final Queue<PreferredPipelines> releasedPipelines = new ConcurrentLinkedQueue<>();
 
     private final AtomicInteger writerCount = new AtomicInteger();
     private final Runnable exhaustionHandler;
@@ -75,13 +78,15 @@ public final class WriterGroup {
     public CompletableFuture<AsyncWriter> openWriter(Token token, String path, EditRequest.Builder edit) {
         writerCount.incrementAndGet();
         var result = new CompletableFuture<AsyncWriter>();
+        MetadataRequest.Builder request = MetadataRequest.newBuilder().setEdit(edit);
+        PreferredPipelines pipelines = takeReleasedPipelines(request);
         CompletableFuture<MetadataClient.EditOutcome> outcome =
-                metadata.withToken(token).applyEdit(edit);
+                metadata.withToken(token).applyEdit(request.build());
         outcome.whenComplete((value, error) -> {
             if (error != null) {
                 writerCount.decrementAndGet();
                 result.completeExceptionally(error);
-            } else if (!loop.trySubmit(() -> startWriter(path, value, result))) {
+            } else if (!loop.trySubmit(() -> startWriter(path, value, pipelines, result))) {
                 result.completeExceptionally(Failures.createClientClosed());
             }
         });
@@ -131,7 +136,7 @@ public final class WriterGroup {
         return false;
     }
 
-    void releasePipelines(List<List<Long>> pipelines) {
+    void releasePipelines(PreferredPipelines pipelines) {
         releasedPipelines.add(pipelines);
         eventLoop.schedule(ROLL_OVER_NANOS, () -> releasedPipelines.remove(pipelines));
     }
@@ -142,8 +147,21 @@ public final class WriterGroup {
         loop.removeOperation(writer);
     }
 
-    private void startWriter(String path, MetadataClient.EditOutcome outcome, CompletableFuture<AsyncWriter> result) {
-        var writer = new ChunkWriter(this, outcome.session(), outcome.result().getLease(), path);
+    /** If a recording has just closed, makes {@code request} allocate the first of its pipelines, and returns the others. */
+    private PreferredPipelines takeReleasedPipelines(MetadataRequest.Builder request) {
+        PreferredPipelines pipelines = releasedPipelines.poll();
+        if (pipelines == null) {
+            return new PreferredPipelines(List.of());
+        }
+        request.getFirstAllocationBuilder()
+                .addAllPreferredStorageIds(pipelines.takeMemberIds())
+                .addAllSuspectStorageIds(suspects.getSuspectIds(SuspectServers.Cause.DISK));
+        return pipelines;
+    }
+
+    private void startWriter(String path, MetadataClient.EditOutcome outcome, PreferredPipelines pipelines, CompletableFuture<AsyncWriter> result) {
+        pipelines.recordAllocation(outcome.firstPipeline(), eventLoop.getNanoTime());
+        var writer = new ChunkWriter(this, outcome.session(), outcome.result().getLease(), path, pipelines);
         writers.add(writer);
         writer.closeResult.whenComplete((value, error) -> outcome.session().removeWriter());
         loop.addOperation(writer);

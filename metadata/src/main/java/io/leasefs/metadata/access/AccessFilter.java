@@ -20,6 +20,7 @@ import io.leasefs.protocol.wire.FileLease;
 import io.leasefs.protocol.wire.LogPosition;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.Pipeline;
 import io.leasefs.protocol.wire.RedeemedAccess;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -153,7 +154,7 @@ public final class AccessFilter {
         } catch (LeaseFsException | RuntimeException error) {
             return Responses.convertToFailure(error);
         }
-        if (request.hasListChunks() || request.hasAllocate()) {
+        if (request.hasListChunks() || request.hasAllocate() || request.hasFirstAllocation()) {
             // The grant's log position is read before the request is served: a revocation that is applied before the
             // response must have a later position than the grant.
             LogPosition position = stateSupplier.get().getAppliedPosition();
@@ -228,15 +229,16 @@ public final class AccessFilter {
             result.setChunkList(
                     response.getChunkList().toBuilder().setGrant(grantSigner.signFileGrant(scope, fileId, position)));
         } else if (response.hasPipeline()) {
-            FileLease lease = request.getAllocate().getLease();
-            result.setPipeline(response.getPipeline().toBuilder()
-                    .setGrant(grantSigner.signCreateGrant(
-                            lease.getFileId(),
-                            lease.getEpoch(),
-                            response.getPipeline().getMembersList(),
-                            position)));
+            signPipeline(result.getPipelineBuilder(), request.getAllocate().getLease(), position);
+        } else if (response.hasFirstPipeline()) {
+            signPipeline(result.getFirstPipelineBuilder(), response.getEditResult().getLease().getLease(), position);
         }
         return result.build();
+    }
+
+    private void signPipeline(Pipeline.Builder pipeline, FileLease lease, LogPosition position) {
+        pipeline.setGrant(
+                grantSigner.signCreateGrant(lease.getFileId(), lease.getEpoch(), pipeline.getMembersList(), position));
     }
 
     /** Copies only the leader's address and the capacities, because other fields may name any file. */

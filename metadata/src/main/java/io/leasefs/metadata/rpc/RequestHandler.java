@@ -90,7 +90,8 @@ final class RequestHandler {
         var caller = new Caller(connection, callback);
         switch (request.getBodyCase()) {
             case PING -> callback.accept(pingResponse);
-            case EDIT -> proposeClientEdit(request.getEdit(), callback);
+            case EDIT ->
+                proposeClientEdit(request.getEdit(), response -> callback.accept(addFirstPipeline(request, response)));
             case OPEN_SESSION -> openSession(request.getToken(), callback);
             case CLOSE_SESSION_ID ->
                 editBatcher.proposeEdit(
@@ -224,11 +225,28 @@ final class RequestHandler {
                                                 response.setIngestHeartbeat(ingest.answerHeartbeat(heartbeat)))));
     }
 
-    private void allocatePipeline(AllocatePipeline request, Caller caller) {
-        Read allocation = response -> {
+    /** The response to an edit may arrive after the term has ended. */
+    private MetadataResponse addFirstPipeline(MetadataRequest request, MetadataResponse response) {
+        if (!request.hasFirstAllocation() || !response.getEditResult().hasLease() || storage.findLeader() == null) {
+            return response;
+        }
+        MetadataResponse allocation = runRead(createAllocation(request.getFirstAllocation().toBuilder()
+                .setLease(response.getEditResult().getLease().getLease())
+                .build()));
+        return allocation.hasPipeline()
+                ? response.toBuilder().setFirstPipeline(allocation.getPipeline()).build()
+                : response;
+    }
+
+    private Read createAllocation(AllocatePipeline request) {
+        return response -> {
             state.getFileEditor().getLeasedFile(request.getLease());
             return response.setPipeline(choosePipeline(request));
         };
+    }
+
+    private void allocatePipeline(AllocatePipeline request, Caller caller) {
+        Read allocation = createAllocation(request);
         MetadataResponse response = runRead(allocation);
         if (response.hasFailure()) {
             // A refusal can end the stream, so it must not rest on a stale state.
