@@ -7,6 +7,8 @@ import io.leasefs.testkit.servers.SimulatedChunkServer;
 import io.leasefs.testkit.servers.SimulatedMetadataServer;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import io.leasefs.protocol.wire.MetadataRequest;
 import java.util.stream.Stream;
 
 /** The faults of a {@link FeedSimulation}. None of them ends, unless it says so. */
@@ -29,6 +31,8 @@ enum FeedFault {
     /** Every disk takes 30 ms per task. */
     OVERLOAD,
     ROLL_OVER,
+    /** The leader serves calls in arrival order, at two per second for each feed of the default load. Pings are free. */
+    ROLL_OVER_BUSY_LEADER,
     ROLL_OVER_LEADER_PAUSED,
     ROLL_OVER_SERVER_PAUSED,
     ROLL_OVER_RACK_CUT_OFF,
@@ -82,6 +86,7 @@ enum FeedFault {
             case SLOW_NETWORK -> cluster.getNetwork().setLatency(Duration.ofMillis(10), Duration.ofMillis(30));
             case JITTER -> cluster.getNetwork().setStalls(0.02, Duration.ofMillis(60));
             case OVERLOAD -> servers.forEach(each -> each.getDisks().getFirst().setServiceTime(Duration.ofMillis(30)));
+            case ROLL_OVER_BUSY_LEADER -> limitCallRate(cluster, 2 * FeedSimulation.FEEDS_PER_SERVER * servers.size());
             case ROLL_OVER_LEADER_PAUSED -> pauseLeader(cluster);
             case NO_LEADER -> cluster.getMetadataServers().forEach(SimulatedNode::pauseProcess);
             case ALL_RESTARTED -> {
@@ -99,6 +104,18 @@ enum FeedFault {
                         .holdMessages(envelope -> envelope.connectionId() == lost.connectionId()
                                 && envelope.source().equals(lost.source()));
                 cluster.getScheduler().schedule(RETRANSMISSION_TIMEOUT.toNanos(), rule::removeRule);
+            }
+        });
+    }
+
+    private static void limitCallRate(SimulatedCluster cluster, double callsPerSecond) {
+        var queueEndNanos = new AtomicLong();
+        cluster.getNetwork().observeSends(call -> {
+            if (call.message() instanceof MetadataRequest request && !request.hasPing()) {
+                long nowNanos = cluster.getScheduler().getNanoTime();
+                queueEndNanos.set(Math.max(queueEndNanos.get(), nowNanos) + (long) (1e9 / callsPerSecond));
+                MessageRule rule = cluster.getNetwork().holdMessages(call::equals);
+                cluster.getScheduler().schedule(queueEndNanos.get() - nowNanos, rule::removeRule);
             }
         });
     }

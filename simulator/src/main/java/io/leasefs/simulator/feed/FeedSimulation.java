@@ -29,7 +29,7 @@ final class FeedSimulation {
     private static final Duration JOURNAL_SYNC_TIME = Duration.ofMillis(1);
     private static final long MAX_STALL_NANOS = 150_000_000;
     private static final long STALL_INTERVAL_NANOS = 800_000_000;
-    private static final double FEEDS_PER_SERVER = 3.6;
+    static final double FEEDS_PER_SERVER = 3.6;
     private static final Duration WARM_UP = Duration.ofSeconds(15);
 
     /** 20 MB/s in reads of 1 MiB. */
