@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.client.simulation.SimulatedClientFixture;
 import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.PipelineRequest;
 import io.leasefs.testkit.Envelope;
 import io.leasefs.testkit.SimulatedNode;
@@ -201,6 +202,47 @@ class LargeClusterWriterTest extends SimulatedClientFixture {
         assertThat(connectionIds).isEqualTo(earlierIds);
         cluster.runFor(Duration.ofMillis(500));
         assertThat(cluster.getFile("/next").getOpenChunks()).hasSize(3);
+    }
+
+    @Test
+    void rollOverAllocatesWithItsCreateAndReusesEveryPipeline() throws IOException {
+        var expectedPipelines = List.of(getMembers(1), getMembers(2), getMembers(0));
+        var allocations = new ArrayList<Envelope>();
+        cluster.getNetwork().observeSends(envelope -> {
+            if (envelope.message() instanceof MetadataRequest request && request.hasAllocate()) {
+                allocations.add(envelope);
+            }
+        });
+
+        cluster.waitForResult(writer.close());
+        flushNext(writerClient.createFile("/next").getAsyncWriter(), 1000);
+        cluster.runFor(Duration.ofMillis(500));
+
+        assertThat(cluster.getFile("/next").getOpenChunks())
+                .map(cluster::getMembers)
+                .isEqualTo(expectedPipelines);
+        assertThat(allocations).hasSize(ReservePlanner.MIN_RESERVE_COUNT);
+        assertContent("/next", 1000);
+    }
+
+    @Test
+    void fileThatIsWrittenLateReplacesItsFirstPipeline() throws IOException {
+        SimulatedChunkServer inheritedTail = getMembers(1).getLast();
+        cluster.waitForResult(writer.close());
+        AsyncWriter nextWriter = writerClient.createFile("/next").getAsyncWriter();
+        long tailStorageId = inheritedTail.getStorageId();
+        inheritedTail.crashProcess();
+        cluster.runFor(Duration.ofSeconds(5));
+        var failedCreations = cluster.getNetwork()
+                .dropMessages(Envelope.matchMessage(
+                        PipelineRequest.class,
+                        request -> request.getCreate().getMembersList().stream()
+                                .anyMatch(member -> member.getStorageId() == tailStorageId)));
+
+        flushNext(nextWriter, 1000);
+
+        assertThat(failedCreations.getMatchCount()).isZero();
+        assertContent("/next", 1000);
     }
 
     private List<SimulatedChunkServer> getMembers(int openChunkIndex) {

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -75,5 +76,43 @@ class PipelineHealthTest {
     void computesCreationDelay(String name, boolean isSilent, boolean hasReserves, long expectedMillis) {
         assertThat(health.computeCreationDelayNanos(MILLISECONDS.toNanos(100), isSilent, hasReserves))
                 .isEqualTo(MILLISECONDS.toNanos(expectedMillis));
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', textBlock = """
+        # case            | latency | delay | probe delay
+        journal device    | 3       | 24    | 12
+        slower network    | 12      | 48    | 24
+        hard disk         | 40      | 80    | 40
+        """)
+    void followsMeanLatencyDown(String name, long latencyMillis, long expectedMillis, long expectedProbeMillis) {
+        recordFlushes(0, 60, latencyMillis);
+
+        assertThat(NANOSECONDS.toMillis(health.computeDelayNanos(0, true, false)))
+                .isEqualTo(expectedMillis);
+        assertThat(NANOSECONDS.toMillis(health.getProbeDelayNanos())).isEqualTo(expectedProbeMillis);
+        assertThat(health.computeDelayNanos(0, true, true)).isEqualTo(MILLISECONDS.toNanos(320));
+        assertThat(health.computeDelayNanos(0, false, false)).isEqualTo(MILLISECONDS.toNanos(320));
+    }
+
+    @Test
+    void limitsEarlyHedgesToEightAndThenOnePerMinute() {
+        recordFlushes(0, 60, 3);
+        for (int hedgeIndex = 0; hedgeIndex < 8; hedgeIndex++) {
+            assertThat(health.computeDelayNanos(0, true, false)).isLessThan(MILLISECONDS.toNanos(25));
+            health.recordHedge(MILLISECONDS.toNanos(24));
+        }
+
+        recordFlushes(60, 119, 3);
+        assertThat(health.computeDelayNanos(0, true, false)).isGreaterThan(MILLISECONDS.toNanos(79));
+        recordFlushes(119, 150, 3);
+        assertThat(health.computeDelayNanos(0, true, false)).isLessThan(MILLISECONDS.toNanos(25));
+    }
+
+    private void recordFlushes(int startSecond, int endSecond, long latencyMillis) {
+        for (int second = startSecond + 1; second <= endSecond; second++) {
+            health.recordCommit(SECONDS.toNanos(second), MILLISECONDS.toNanos(latencyMillis));
+            health.recordFlushLatency(MILLISECONDS.toNanos(latencyMillis));
+        }
     }
 }

@@ -181,6 +181,23 @@ class ReservePlannerTest {
                 .isEqualTo(Action.CREATE);
     }
 
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', textBlock = """
+        # case             | edit in ms | uncovered | urgent | action
+        prompt leader      | 20         | -60000000 | false  | CREATE
+        busy leader        | 500        | -60000000 | false  | NONE
+        packets wait       | 500        | -60000000 | true   | CREATE
+        chunk is half full | 500        | -30000000 | false  | CREATE
+        """)
+    void postponesReservesAfterSlowEdit(
+            String name, long latencyMillis, long uncoveredBytes, boolean isUrgent, Action expectedAction) {
+        State state = createState("*123", uncoveredBytes, true, isUrgent);
+        planner.recordLeaderLatency(0, latencyMillis * 1_000_000);
+
+        assertThat(planner.decideCreation(state, 0).action()).isEqualTo(expectedAction);
+        assertThat(planner.decideCreation(state, SECONDS.toNanos(8)).action()).isEqualTo(Action.CREATE);
+    }
+
     @Test
     void seeksOtherStandbysAtOnceAfterRefusal() {
         State state = createState("*123abc 456abc 123abc ~124ab", -1, true, false);

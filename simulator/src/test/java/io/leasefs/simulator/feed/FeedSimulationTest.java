@@ -37,6 +37,24 @@ class FeedSimulationTest {
         assertThat(result.getWait(1)).isLessThan(Duration.ofMillis(maxWaitMillis));
     }
 
+    /** Without a fault a feed uses about 0.3 chunks in this time. */
+    @ParameterizedTest
+    @CsvSource({
+        "0, SERVER_PAUSED, 50, 2",
+        "0, SLOW_NETWORK, 200, 1",
+        "0, JITTER, 100, 1.5",
+        "0, OVERLOAD, 150, 1.5",
+        "3, ROLL_OVER_BUSY_LEADER, 1500, 10"
+    })
+    void boundsWorstFlushWaitAndChunksWithJournal(
+            int zoneCount, FeedFault fault, long maxWaitMillis, double maxChunksPerFeed) {
+        FeedSimulation.Result result = FeedSimulation.runSimulation(
+                1, new FeedSimulation.Options(12, zoneCount, 0, 1, false, true, false, false), fault);
+
+        assertThat(result.getWait(1)).isLessThan(Duration.ofMillis(maxWaitMillis));
+        assertThat(result.chunkCount / (12 * FeedSimulation.FEEDS_PER_SERVER)).isLessThan(maxChunksPerFeed);
+    }
+
     @Test
     void frequentStallsUseUpNoReserveThatAnAbsentLeaderRequires() {
         FeedSimulation.Result result = FeedSimulation.runSimulation(
