@@ -142,7 +142,9 @@ public final class MetadataClient {
      */
     public CompletableFuture<EditResult> applyLeaseEdit(Session session, EditRequest.Builder edit, boolean hasTimeout) {
         return loop.submit(result -> {
-            MetadataCall call = createEditCall(MetadataRequest.newBuilder().setEdit(edit), hasTimeout ? operationTimeout.toNanos() : MetadataCall.NO_TIMEOUT);
+            MetadataCall call = createEditCall(
+                    MetadataRequest.newBuilder().setEdit(edit),
+                    hasTimeout ? operationTimeout.toNanos() : MetadataCall.NO_TIMEOUT);
             startEdit(
                     session,
                     call,
@@ -183,8 +185,7 @@ public final class MetadataClient {
         });
     }
 
-    private void applyInCurrentSession(
-            long editIndex, MetadataRequest request, CompletableFuture<EditOutcome> result) {
+    private void applyInCurrentSession(long editIndex, MetadataRequest request, CompletableFuture<EditOutcome> result) {
         if (isClosing.get()) {
             result.completeExceptionally(Failures.createClientClosed());
             return;

@@ -31,7 +31,11 @@ final class ResponseValidator {
         }
         return switch (request.getBodyCase()) {
             case OPEN_SESSION -> isValidSession(response.getSession());
-            case EDIT -> response.hasEditResult() && (!response.hasFirstPipeline() || response.getFirstPipeline().getMembersCount() == Protocols.REPLICA_COUNT) && isValidEditResult(request.getEdit(), response.getEditResult());
+            case EDIT ->
+                response.hasEditResult()
+                        && (!response.hasFirstPipeline()
+                                || response.getFirstPipeline().getMembersCount() == Protocols.REPLICA_COUNT)
+                        && isValidEditResult(request.getEdit(), response.getEditResult());
             case STAT_PATH, STAT_ENTRY ->
                 response.hasStatus() && isValidOffset(response.getStatus().getLength());
             case LIST -> response.hasListing() && isValidPage(request, response.getListing());

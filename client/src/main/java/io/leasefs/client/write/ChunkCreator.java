@@ -15,8 +15,8 @@ import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.Pipeline;
 import java.util.ArrayList;
-import java.util.Optional;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -103,8 +103,9 @@ final class ChunkCreator {
     void createChunk(ReservePlanner.State state, String omittedZone, Predicate<ChunkPlacement> filter) {
         Optional<Pipeline> allocatedPipeline = preferredPipelines.takeAllocatedPipeline(loop.getNanoTime());
         allocation = allocatedPipeline.isPresent()
-                ? CompletableFuture.completedFuture(
-                        MetadataResponse.newBuilder().setPipeline(allocatedPipeline.get()).build())
+                ? CompletableFuture.completedFuture(MetadataResponse.newBuilder()
+                        .setPipeline(allocatedPipeline.get())
+                        .build())
                 : requestPipeline(state, omittedZone);
         group.loop.handleResult(
                 allocation,
@@ -236,7 +237,9 @@ final class ChunkCreator {
         EditRequest.Builder request = EditRequest.newBuilder().setAddChunks(edit);
         long startNanos = loop.getNanoTime();
         group.loop.handleResult(
-                group.metadata.applyLeaseEdit(lease.session(), request, false), result -> finishAttempts(startNanos), error -> {
+                group.metadata.applyLeaseEdit(lease.session(), request, false),
+                result -> finishAttempts(startNanos),
+                error -> {
                     discardAttempts(0);
                     reportFailure(error, false);
                 });

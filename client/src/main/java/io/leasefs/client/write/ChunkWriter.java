@@ -79,7 +79,8 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
     /** Set when the first flush has ended, so that it does not wait behind the reserves when all feeds roll over at once. */
     private boolean needsReserves;
 
-    ChunkWriter(WriterGroup group, Session session, LeaseGrant grant, String path, PreferredPipelines preferredPipelines) {
+    ChunkWriter(
+            WriterGroup group, Session session, LeaseGrant grant, String path, PreferredPipelines preferredPipelines) {
         this.group = group;
         this.loop = group.eventLoop;
         this.lease = new WriterLease(session, grant.getLease(), grant.getPacketVersion());
@@ -97,8 +98,8 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
         this.window = new SendWindow(grant.getLength(), buffer::releaseBatch);
         this.planner = new ReservePlanner(chunkSizeBytes, loop.getRandom());
         this.sender = new PacketSender(group, chunks, window, this::recordHedge);
-        this.creator =
-                new ChunkCreator(group, lease, grant.getNextChunkIndex(), preferredPipelines, waitClock::getNanos, this);
+        this.creator = new ChunkCreator(
+                group, lease, grant.getNextChunkIndex(), preferredPipelines, waitClock::getNanos, this);
         this.sealer = new ChunkSealer(group, lease, chunks, window, buffer.captureRuns, this);
     }
 
@@ -237,7 +238,8 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
             }
             creator.advanceAttempts(sender.needsChunk() || reserveResult != null, sender.getHealth());
             wakeUpNanos = Math.min(replenishChunks(state), planner.getResumeNanos(loop.getNanoTime()));
-            creator.logCreatedChunks(sender.needsChunk() || chunks.listReserves().isEmpty());
+            creator.logCreatedChunks(
+                    sender.needsChunk() || chunks.listReserves().isEmpty());
         } else if (!sealer.isBusy()) {
             closeFile();
             return;

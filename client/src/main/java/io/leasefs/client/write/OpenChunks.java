@@ -1,7 +1,7 @@
 package io.leasefs.client.write;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 
 /** A writer's logged, unsealed chunks in index order: retired ones, those that receive packets, and reserved ones. */
@@ -37,11 +37,10 @@ final class OpenChunks {
         return reserves;
     }
 
-    /** Returns the members of the regular reserves, and then those of the active chunk. */
+    /** Returns the members of the regular chunks, newest first, so that neighbors in the list still share no failure domain. */
     List<List<Long>> listReusablePipelines() {
-        return chunks.stream()
+        return Lists.reverse(chunks).stream()
                 .filter(chunk -> !chunk.isRetired() && !chunk.placement.isStandby())
-                .sorted(Comparator.comparing(chunk -> !chunk.isReserved()))
                 .map(chunk -> chunk.memberIds)
                 .toList();
     }

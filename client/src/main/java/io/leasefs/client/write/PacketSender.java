@@ -324,11 +324,14 @@ final class PacketSender {
             return deadlineNanos;
         }
         long longDelayNanos = Math.max(delayNanos, health.getLongDelayNanos());
-        WriterChunk reserve = findHedgeTarget(Math.max(minSendNanos, dueNanos), nowNanos - startNanos + delayNanos, mayLackZone, nowNanos);
+        WriterChunk reserve = findHedgeTarget(
+                Math.max(minSendNanos, dueNanos), nowNanos - startNanos + delayNanos, mayLackZone, nowNanos);
         if (reserve != null) {
-            // If the whole network or all disks have become slow, the reserve is no faster than the pipeline that seems late.
+            // If the whole network or all disks have become slow, the reserve is no faster than the pipeline that seems
+            // late.
             long minHedgeNanos = startNanos
-                    + Math.min(reserve.probe.estimateFlushNanos() * 3 / 2, PipelineHealth.DELAY_FACTOR * longDelayNanos);
+                    + Math.min(
+                            reserve.probe.estimateFlushNanos() * 3 / 2, PipelineHealth.DELAY_FACTOR * longDelayNanos);
             if (nowNanos < minHedgeNanos) {
                 return Math.min(minHedgeNanos, deadlineNanos);
             }
@@ -381,7 +384,8 @@ final class PacketSender {
      * @param maxFlushNanos a reserve that is expected to take longer is skipped, unless all are
      * @param mayLackZone whether a standby with a slow disk is better than a new chunk, which may need a new leader
      */
-    private @Nullable WriterChunk findHedgeTarget(long minSendNanos, long maxFlushNanos, boolean mayLackZone, long nowNanos) {
+    private @Nullable WriterChunk findHedgeTarget(
+            long minSendNanos, long maxFlushNanos, boolean mayLackZone, long nowNanos) {
         Set<Long> suspectIds = getSuspectIds();
         var candidates = new ArrayList<WriterChunk>();
         for (WriterChunk chunk : chunks.rankReserves(MAX_CANDIDATE_COUNT)) {

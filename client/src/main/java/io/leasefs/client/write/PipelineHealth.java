@@ -64,7 +64,8 @@ final class PipelineHealth {
 
     /** Records the same latency, if a flush waited for it. */
     void recordFlushLatency(long latencyNanos) {
-        meanLatencyNanos += (Longs.constrainToRange(latencyNanos, 0, MAX_FLOOR_NANOS) - meanLatencyNanos) / MEAN_SAMPLE_COUNT;
+        meanLatencyNanos +=
+                (Longs.constrainToRange(latencyNanos, 0, MAX_FLOOR_NANOS) - meanLatencyNanos) / MEAN_SAMPLE_COUNT;
     }
 
     void recordHedge(long waitNanos) {
@@ -74,15 +75,17 @@ final class PipelineHealth {
     }
 
     void recordAnswer(long nowNanos, long roundTripNanos) {
-        probeDelayNanos = adaptDelay(
-                getProbeDelayNanos(), MIN_FLOOR_NANOS / 2, roundTripNanos, nowNanos - lastAnswerNanos);
+        probeDelayNanos =
+                adaptDelay(getProbeDelayNanos(), MIN_FLOOR_NANOS / 2, roundTripNanos, nowNanos - lastAnswerNanos);
         lastAnswerNanos = nowNanos;
     }
 
     /** Moves a delay toward 1.5 times {@code latencyNanos}, quickly upward and slowly downward. */
     private static long adaptDelay(long nanos, long minNanos, long latencyNanos, long intervalNanos) {
-        long sampleNanos =
-                Longs.constrainToRange(latencyNanos * 3 / 2, minNanos, Math.min(DELAY_FACTOR * Math.max(nanos, MAX_FLOOR_NANOS / 2), MAX_DELAY_NANOS));
+        long sampleNanos = Longs.constrainToRange(
+                latencyNanos * 3 / 2,
+                minNanos,
+                Math.min(DELAY_FACTOR * Math.max(nanos, MAX_FLOOR_NANOS / 2), MAX_DELAY_NANOS));
         double retainedShare = sampleNanos > nanos ? 0.5 : StrictMath.exp(-Math.abs(intervalNanos) / DECAY_NANOS);
         return sampleNanos + (long) ((nanos - sampleNanos) * retainedShare);
     }

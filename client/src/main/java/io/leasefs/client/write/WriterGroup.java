@@ -8,14 +8,14 @@ import io.leasefs.client.runtime.MemoryBudget;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.EditRequest;
-import java.time.Duration;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import io.leasefs.protocol.wire.MetadataRequest;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -25,6 +25,7 @@ public final class WriterGroup {
 
     /** Outlasts a close during a mass roll-over, and ends before an unused connection does. */
     private static final long ROLL_OVER_NANOS = Duration.ofSeconds(10).toNanos();
+
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
     final ClientLoop loop;
@@ -159,7 +160,11 @@ public final class WriterGroup {
         return pipelines;
     }
 
-    private void startWriter(String path, MetadataClient.EditOutcome outcome, PreferredPipelines pipelines, CompletableFuture<AsyncWriter> result) {
+    private void startWriter(
+            String path,
+            MetadataClient.EditOutcome outcome,
+            PreferredPipelines pipelines,
+            CompletableFuture<AsyncWriter> result) {
         pipelines.recordAllocation(outcome.firstPipeline(), eventLoop.getNanoTime());
         var writer = new ChunkWriter(this, outcome.session(), outcome.result().getLease(), path, pipelines);
         writers.add(writer);

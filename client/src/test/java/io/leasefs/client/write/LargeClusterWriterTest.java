@@ -206,7 +206,7 @@ class LargeClusterWriterTest extends SimulatedClientFixture {
 
     @Test
     void rollOverAllocatesWithItsCreateAndReusesEveryPipeline() throws IOException {
-        var expectedPipelines = List.of(getMembers(1), getMembers(2), getMembers(0));
+        var expectedPipelines = List.of(getMembers(2), getMembers(1), getMembers(0));
         var allocations = new ArrayList<Envelope>();
         cluster.getNetwork().observeSends(envelope -> {
             if (envelope.message() instanceof MetadataRequest request && request.hasAllocate()) {
@@ -227,7 +227,7 @@ class LargeClusterWriterTest extends SimulatedClientFixture {
 
     @Test
     void fileThatIsWrittenLateReplacesItsFirstPipeline() throws IOException {
-        SimulatedChunkServer inheritedTail = getMembers(1).getLast();
+        SimulatedChunkServer inheritedTail = getMembers(2).getLast();
         cluster.waitForResult(writer.close());
         AsyncWriter nextWriter = writerClient.createFile("/next").getAsyncWriter();
         long tailStorageId = inheritedTail.getStorageId();

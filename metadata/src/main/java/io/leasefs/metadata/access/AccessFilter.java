@@ -231,7 +231,10 @@ public final class AccessFilter {
         } else if (response.hasPipeline()) {
             signPipeline(result.getPipelineBuilder(), request.getAllocate().getLease(), position);
         } else if (response.hasFirstPipeline()) {
-            signPipeline(result.getFirstPipelineBuilder(), response.getEditResult().getLease().getLease(), position);
+            signPipeline(
+                    result.getFirstPipelineBuilder(),
+                    response.getEditResult().getLease().getLease(),
+                    position);
         }
         return result.build();
     }

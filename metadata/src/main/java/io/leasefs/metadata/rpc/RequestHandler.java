@@ -234,7 +234,9 @@ final class RequestHandler {
                 .setLease(response.getEditResult().getLease().getLease())
                 .build()));
         return allocation.hasPipeline()
-                ? response.toBuilder().setFirstPipeline(allocation.getPipeline()).build()
+                ? response.toBuilder()
+                        .setFirstPipeline(allocation.getPipeline())
+                        .build()
                 : response;
     }
 

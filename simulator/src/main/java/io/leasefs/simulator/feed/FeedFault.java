@@ -1,6 +1,7 @@
 package io.leasefs.simulator.feed;
 
 import io.leasefs.client.simulation.SimulatedCluster;
+import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.testkit.MessageRule;
 import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.servers.SimulatedChunkServer;
@@ -8,7 +9,6 @@ import io.leasefs.testkit.servers.SimulatedMetadataServer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import io.leasefs.protocol.wire.MetadataRequest;
 import java.util.stream.Stream;
 
 /** The faults of a {@link FeedSimulation}. None of them ends, unless it says so. */

@@ -21,8 +21,8 @@ class FeedSimulationTest {
         "NO_LEADER, 150"
     })
     void boundsWorstFlushWaitAndResentBytes(FeedFault fault, long maxWaitMillis) {
-        FeedSimulation.Result result =
-                FeedSimulation.runSimulation(1, new FeedSimulation.Options(12, 0, 0, 1, false, false, false, false), fault);
+        FeedSimulation.Result result = FeedSimulation.runSimulation(
+                1, new FeedSimulation.Options(12, 0, 0, 1, false, false, false, false), fault);
 
         assertThat(result.getWait(1)).isLessThan(Duration.ofMillis(maxWaitMillis));
         assertThat((double) result.storedBytes / result.writtenBytes).isBetween(2.9, 3.3);
