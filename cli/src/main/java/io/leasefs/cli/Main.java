@@ -19,6 +19,7 @@ import io.leasefs.cli.file.ListCommand;
 import io.leasefs.cli.file.MakeDirectoryCommand;
 import io.leasefs.cli.file.MoveCommand;
 import io.leasefs.cli.file.PutCommand;
+import io.leasefs.cli.file.QuotaCommand;
 import io.leasefs.cli.file.RecoverLeaseCommand;
 import io.leasefs.cli.file.RemoveCommand;
 import io.leasefs.cli.file.RetentionCommand;
@@ -27,6 +28,7 @@ import io.leasefs.cli.file.StatCommand;
 import io.leasefs.cli.file.TailCommand;
 import io.leasefs.cli.file.TimelineCommand;
 import io.leasefs.cli.file.TrashCommand;
+import io.leasefs.cli.file.WatchCommand;
 import io.leasefs.cli.mount.MountCommand;
 import io.leasefs.cli.node.ChunkServerCommand;
 import io.leasefs.cli.node.GatewayCommand;
@@ -74,6 +76,8 @@ public final class Main {
             TrashCommand.class,
             RetentionCommand.class,
             HoldCommand.class,
+            QuotaCommand.class,
+            WatchCommand.class,
             DiskUsageCommand.class,
             DiskFreeCommand.class,
             StatCommand.class,

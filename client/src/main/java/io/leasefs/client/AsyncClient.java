@@ -516,8 +516,7 @@ public final class AsyncClient {
         return Stream.concat(Stream.of(metadataLoop), loops.stream());
     }
 
-    private static <T> CompletableFuture<T> callWithPath(
-            String path, Function<String, CompletableFuture<T>> operation) {
+    static <T> CompletableFuture<T> callWithPath(String path, Function<String, CompletableFuture<T>> operation) {
         try {
             return operation.apply(FilePath.parse(path).toString());
         } catch (LeaseFsException error) {
@@ -535,6 +534,10 @@ public final class AsyncClient {
 
     ClientLoop getMetadataLoop() {
         return metadataLoop;
+    }
+
+    StatusReader getStatusReader() {
+        return statusReader;
     }
 
     MetadataClient getMetadata() {

@@ -71,6 +71,19 @@ public final class FeedClient {
                                 .setFeedOwner(owner)));
     }
 
+    /** Creates a file and its parents. The caller is going to add it to a named feed, so no quota refuses it. */
+    public CompletableFuture<AsyncWriter> createNamedFeedFile(String path) {
+        return AsyncClient.callWithPath(
+                path,
+                validPath -> client.openWriter(
+                        validPath,
+                        EditRequest.newBuilder()
+                                .setCreate(CreateFile.newBuilder()
+                                        .setPath(validPath)
+                                        .setCreateParents(true)
+                                        .setIsInNamedFeed(true))));
+    }
+
     /** Returns the index after the highest one in use among the {@link NumberedNames} of {@code path}. It needs no particular permission. */
     public CompletableFuture<Integer> findNextNameIndex(String path, String suffix) {
         return client.getMetadata()

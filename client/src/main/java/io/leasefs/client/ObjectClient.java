@@ -2,6 +2,8 @@ package io.leasefs.client;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.leasefs.client.metadata.MetadataClient;
+import io.leasefs.client.write.AsyncWriter;
+import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.EditResult;
 import io.leasefs.protocol.wire.Empty;
@@ -18,12 +20,21 @@ import io.leasefs.protocol.wire.S3Credentials;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 
-/** The blocking operations behind S3's writes. {@code object.proto} describes the requests. */
+/** The operations behind S3's writes. {@code object.proto} describes the requests. */
 public final class ObjectClient {
-    private final LeaseFsClient client;
+    private final AsyncClient client;
 
     public ObjectClient(LeaseFsClient client) {
+        this(client.getAsyncClient());
+    }
+
+    public ObjectClient(AsyncClient client) {
         this.client = client;
+    }
+
+    /** Like {@link UploadClient#createFile}, without blocking. */
+    public CompletableFuture<AsyncWriter> startCreation(CreateFile request) {
+        return client.openWriter(request.getPath(), EditRequest.newBuilder().setCreate(request));
     }
 
     /** Returns the keys with which an S3 client reads and writes what this token may read and write. */
@@ -39,8 +50,7 @@ public final class ObjectClient {
 
     /** The edits that one thread starts are applied in that order, unless one of them is retried. */
     public CompletableFuture<EditResult> startEdit(ObjectEdit.Builder edit) {
-        return client.getAsyncClient()
-                .getMetadata()
+        return client.getMetadata()
                 .applyEdit(EditRequest.newBuilder().setObject(edit))
                 .thenApply(MetadataClient.EditOutcome::result);
     }
@@ -61,9 +71,7 @@ public final class ObjectClient {
 
     public LeaseFsInputStream openPart(PartStatus part) throws IOException {
         return new LeaseFsInputStream(
-                BlockingCalls.waitForResult(
-                        client.getAsyncClient().pickReaderGroup().openReader(part.getFileId())),
-                true);
+                BlockingCalls.waitForResult(client.pickReaderGroup().openReader(part.getFileId())), true);
     }
 
     /** Returns the logged status of a path, with the attributes of an object. */
@@ -82,6 +90,6 @@ public final class ObjectClient {
     }
 
     private MetadataResponse callLeader(MetadataRequest.Builder request) throws IOException {
-        return BlockingCalls.waitForResult(client.getAsyncClient().getMetadata().callLeader(request));
+        return BlockingCalls.waitForResult(client.getMetadata().callLeader(request));
     }
 }

@@ -55,8 +55,11 @@ record StatusReader(MetadataClient metadata, Supplier<ReaderGroup> readerGroups,
      */
     CompletableFuture<ListingPage> listDirectoryPage(
             String path, String startAfterName, int maxEntryCount, boolean includeHealth) {
-        Supplier<CompletableFuture<DirectoryPage>> pages =
-                () -> fetchPage(path, startAfterName, maxEntryCount, includeHealth);
+        return listDirectoryPage(path, () -> fetchPage(path, startAfterName, maxEntryCount, includeHealth));
+    }
+
+    /** The result has the entries of the last page that {@code pages} supplies. */
+    CompletableFuture<ListingPage> listDirectoryPage(String path, Supplier<CompletableFuture<DirectoryPage>> pages) {
         return pages.get()
                 .thenCompose(page -> resolveLengths(page, Set.of()).thenCompose(lengths -> {
                     if (page.getEntriesList().stream()
@@ -77,7 +80,11 @@ record StatusReader(MetadataClient metadata, Supplier<ReaderGroup> readerGroups,
     CompletableFuture<ListingPage> listLoggedPage(
             String path, String startAfterName, int maxEntryCount, boolean isUtf8Order) {
         return fetchPage(createListRequest(path, startAfterName, maxEntryCount).setIsUtf8Order(isUtf8Order))
-                .thenApply(page -> createPage(path, page, Map.of(), Map.of()));
+                .thenApply(page -> createLoggedPage(path, page));
+    }
+
+    static ListingPage createLoggedPage(String path, DirectoryPage page) {
+        return createPage(path, page, Map.of(), Map.of());
     }
 
     private CompletableFuture<DirectoryPage> fetchPage(
@@ -85,14 +92,14 @@ record StatusReader(MetadataClient metadata, Supplier<ReaderGroup> readerGroups,
         return fetchPage(createListRequest(path, startAfterName, maxEntryCount).setIncludeHealth(includeHealth));
     }
 
-    private static ListDirectory.Builder createListRequest(String path, String startAfterName, int maxEntryCount) {
+    static ListDirectory.Builder createListRequest(String path, String startAfterName, int maxEntryCount) {
         return ListDirectory.newBuilder()
                 .setPath(path)
                 .setStartAfterName(startAfterName)
                 .setMaxEntryCount(maxEntryCount);
     }
 
-    private CompletableFuture<DirectoryPage> fetchPage(ListDirectory.Builder request) {
+    CompletableFuture<DirectoryPage> fetchPage(ListDirectory.Builder request) {
         return metadata.callLeader(MetadataRequest.newBuilder().setList(request))
                 .thenApply(MetadataResponse::getListing)
                 .thenApply(page ->

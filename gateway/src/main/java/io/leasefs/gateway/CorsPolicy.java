@@ -53,7 +53,7 @@ public record CorsPolicy(ImmutableSet<String> allowedOrigins) {
         exchange.setHeader("Access-Control-Allow-Methods", "GET, HEAD");
         exchange.setHeader(
                 "Access-Control-Allow-Headers",
-                "Authorization, Range, If-Range, If-Match, If-None-Match, If-Modified-Since, If-Unmodified-Since");
+                "Authorization, Range, If-Range, If-Match, If-None-Match, If-Modified-Since, If-Unmodified-Since, Last-Event-ID");
         exchange.setHeader("Access-Control-Max-Age", "600");
         exchange.sendEmptyResponse(HttpStatus.NO_CONTENT_204);
         return true;

@@ -8,6 +8,7 @@ import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.playback.TimeRange;
 import io.leasefs.gateway.admission.RequestAdmission;
 import io.leasefs.gateway.download.DownloadHandler;
+import io.leasefs.gateway.download.EventSender;
 import io.leasefs.gateway.page.FrontPage;
 import io.leasefs.gateway.page.PlayerPage;
 import io.leasefs.gateway.playback.PlaybackHandler;
@@ -154,6 +155,8 @@ final class RequestRouter implements HttpServer.RequestHandler {
                     checkLeaderForBrowser(exchange);
                     if (exchange.hasParameter(SignedLinks.CREATION_PARAMETER)) {
                         SignedLinks.sendNewLink(exchange, client, path);
+                    } else if (exchange.hasParameter(EventSender.PARAMETER)) {
+                        EventSender.sendEvents(exchange, client, path);
                     } else {
                         sendPath(exchange, client, path, TimeRange.ALL);
                     }

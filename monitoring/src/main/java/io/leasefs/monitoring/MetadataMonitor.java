@@ -15,6 +15,7 @@ import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.MemberOverview;
 import io.leasefs.protocol.wire.MetadataServerStatus;
 import io.leasefs.protocol.wire.NodeStatus;
+import io.leasefs.protocol.wire.QuotaStatus;
 import io.leasefs.protocol.wire.RecordingStatus;
 import io.leasefs.protocol.wire.RepairStatus;
 import io.leasefs.protocol.wire.StorageStatus;
@@ -136,6 +137,33 @@ public final class MetadataMonitor implements NodeMonitor {
         samples.addGauge("cluster_trash_files", "Files in the trash.", trash.getFileCount());
         samples.addGauge("cluster_trash_bytes", "The length of the files in the trash.", trash.getByteCount());
         samples.addCounter("cluster_trash_evictions", "Trash entries purged early.", trash.getEvictedEntryCount());
+        for (QuotaStatus quota : status.getQuotasList()) {
+            String[] labels = {"directory", quota.getPath()};
+            samples.addGauge(
+                    "cluster_quota_used_bytes",
+                    "The length of the files and uploads below one of the 100 fullest quotas.",
+                    quota.getUsage().getByteCount() + quota.getPendingBytes(),
+                    labels);
+            samples.addGauge(
+                    "cluster_quota_used_files",
+                    "The files below that directory.",
+                    quota.getUsage().getFileCount(),
+                    labels);
+            if (quota.getQuota().hasMaxBytes()) {
+                samples.addGauge(
+                        "cluster_quota_max_bytes",
+                        "Its limit on bytes.",
+                        quota.getQuota().getMaxBytes(),
+                        labels);
+            }
+            if (quota.getQuota().hasMaxFiles()) {
+                samples.addGauge(
+                        "cluster_quota_max_files",
+                        "Its limit on files.",
+                        quota.getQuota().getMaxFiles(),
+                        labels);
+            }
+        }
     }
 
     private static void addRepairSamples(Samples samples, StorageStatus storage) {

@@ -18,7 +18,9 @@ import {Table} from './table.js';
  *   bytesPerSecond: string, backlogBytes: string}} IngestServer
  * @typedef {{server: {isLeader: boolean, term: string, appliedIndex: string, reportedServerCount: number,
  *   monitoringUrl: string}, storage?: Storage, ingest?: {servers: IngestServer[]}, trash?: {fileCount: string, byteCount: string,
- *   evictedEntryCount: string}}} Status
+ *   evictedEntryCount: string}, quotas?: Quota[]}} Status
+ * @typedef {{path: string, quota: {maxBytes?: string, maxFiles?: string}, usage: {byteCount: string, fileCount: string},
+ *   pendingBytes: string}} Quota
  * @typedef {{address: string, status?: Status, failure?: {message: string}, recordings: Recording[], feeds: Feed[]}} Member
  * @typedef {{alert: Alert, isCritical: boolean, serverAddress: string}} Finding
  * @typedef {{name: string, silentMillis: string}} Gateway
@@ -88,6 +90,7 @@ const feedTable = new Table('#feeds',
   createColumns(['Directory', 'State', 'Servers', 'Last error'], ['Rate', 'Backlog', 'Flush wait']));
 const ingestServerTable = new Table('#ingest-servers',
   createColumns(['Name', 'State', 'Failure domain'], ['Feeds', 'Limit', 'Rate', 'Backlog']));
+const quotaTable = new Table('#quotas', createColumns(['Directory'], ['Used', 'Uploading', 'Limit', 'Files', 'File limit']));
 const gatewayTable = new Table('#gateways', createColumns(['Name', 'State'], ['Last heartbeat']));
 const memberTable = new Table('#metadata-servers',
   createColumns(['Address', 'State'], ['Term', 'Applied index', 'Full reports']));
@@ -144,6 +147,16 @@ const describeIngestServer = server => [
 /** @type {(gateway: Gateway) => Cell[]} */
 const describeGateway = ({name, silentMillis}) =>
   [{text: name}, createStateCell(+silentMillis > MAX_GATEWAY_SILENCE_MILLIS ? 'DOWN' : 'LIVE'), createAgeCell(silentMillis)];
+
+/** @type {(status: Quota) => Cell[]} */
+const describeQuota = ({path, quota, usage, pendingBytes}) => [
+  {text: path},
+  createBytesCell(usage.byteCount),
+  createBytesCell(pendingBytes),
+  quota.maxBytes === undefined ? createCountCell(undefined) : createBytesCell(quota.maxBytes),
+  createCountCell(usage.fileCount),
+  createCountCell(quota.maxFiles),
+];
 
 /** @type {(server: ChunkServer) => Cell[]} */
 const describeChunkServer = server => [
@@ -246,7 +259,7 @@ const findLeader = members => members.filter(member => member.status?.server.isL
 /** @param {Overview} overview */
 function showOverview({clusterId, members, findings, gateways}) {
   const leader = findLeader(members);
-  const {server, storage, trash, ingest} = leader?.status ?? {};
+  const {server, storage, trash, ingest, quotas} = leader?.status ?? {};
   getElement('#cluster-id').textContent = clusterId;
   getElement('meter').hidden = !storage;
   if (leader && server && storage && trash) {
@@ -262,12 +275,14 @@ function showOverview({clusterId, members, findings, gateways}) {
 
   getElement('#recordings').hidden = getElement('#chunk-servers').hidden = !leader;
   getElement('#gateways').hidden = !gateways.length;
+  getElement('#quotas').hidden = !quotas?.length;
   getElement('#feeds').hidden = !leader?.feeds?.length;
   getElement('#ingest-servers').hidden = !ingest?.servers.length;
   feedTable.setRows(leader?.feeds?.map(describeFeed) ?? []);
   ingestServerTable.setRows(ingest?.servers.map(describeIngestServer) ?? []);
   recordingTable.setRows(leader?.recordings.map(describeRecording) ?? []);
   chunkServerTable.setRows(storage?.servers.map(describeChunkServer) ?? []);
+  quotaTable.setRows(quotas?.map(describeQuota) ?? []);
   gatewayTable.setRows(gateways.map(describeGateway));
   memberTable.setRows(members.map(member => describeMember(member, member === leader)));
 }

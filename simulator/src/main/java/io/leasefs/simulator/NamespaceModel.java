@@ -145,6 +145,7 @@ final class NamespaceModel {
                     DECLARE_UPLOAD_LENGTH,
                     EMPTY_TRASH,
                     SET_RETENTION,
+                    SET_QUOTA,
                     SET_HOLD,
                     SET_MODIFICATION_TIME ->
                 throw new IllegalArgumentException("no actor sends " + request.getOperationCase());

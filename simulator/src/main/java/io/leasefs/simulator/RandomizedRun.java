@@ -10,6 +10,7 @@ import io.leasefs.protocol.PipelineIds;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.simulator.ingest.IngestRun;
+import io.leasefs.simulator.object.ObjectRun;
 import io.leasefs.testkit.InvariantViolation;
 import io.leasefs.testkit.Scheduler;
 import io.leasefs.testkit.SimulatedNode;
@@ -70,6 +71,17 @@ public final class RandomizedRun {
         return runSimulation(scheduler, run -> {
             try {
                 new IngestRun(scheduler, run.statistics::countEvent).runFaults();
+            } catch (LeaseFsException error) {
+                throw new InvariantViolation("availability", "a call of the operator failed: " + error.getMessage());
+            }
+        });
+    }
+
+    /** Runs S3's edits, a quota and a watcher, which no seed of {@link #runSimulation} has. */
+    public static Result runObjectSimulation(Scheduler scheduler) {
+        return runSimulation(scheduler, run -> {
+            try {
+                new ObjectRun(scheduler, run.statistics::countEvent).runFaults();
             } catch (LeaseFsException error) {
                 throw new InvariantViolation("availability", "a call of the operator failed: " + error.getMessage());
             }

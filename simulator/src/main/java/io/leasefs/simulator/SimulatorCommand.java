@@ -45,6 +45,9 @@ public final class SimulatorCommand implements Callable<Integer> {
     @Option(names = "--ingest", description = "Run ingest servers and cameras instead.")
     private boolean runsIngest;
 
+    @Option(names = "--objects", description = "Run S3's edits, a quota and a watcher instead.")
+    private boolean runsObjects;
+
     @Option(names = "--statistics", description = "Print the counts of faults, operations and protocol steps.")
     private boolean printsStatistics;
 
@@ -79,6 +82,9 @@ public final class SimulatorCommand implements Callable<Integer> {
     }
 
     private RandomizedRun.Result runSeed(Scheduler scheduler) {
+        if (runsObjects) {
+            return RandomizedRun.runObjectSimulation(scheduler);
+        }
         if (runsIngest) {
             return RandomizedRun.runIngestSimulation(scheduler);
         }

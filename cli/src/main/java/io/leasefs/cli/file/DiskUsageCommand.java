@@ -2,6 +2,7 @@ package io.leasefs.cli.file;
 
 import io.leasefs.cli.common.ClientCommand;
 import io.leasefs.client.LeaseFsClient;
+import io.leasefs.client.TreeLister;
 import io.leasefs.protocol.FilePath;
 import java.io.IOException;
 import java.util.List;
@@ -25,15 +26,17 @@ public final class DiskUsageCommand extends ClientCommand {
 
     @Override
     protected void runWithClient(LeaseFsClient client) throws IOException {
-        runOnEachPath(
-                paths,
-                path -> new Listings(client, false, this::reportFailure)
-                        .visitTree(path, _ -> {}, (treePath, totalBytes, isLowerBound) -> {
-                            if (!isSummary || treePath.equals(path)) {
-                                stdout.printLine(
-                                        "%s%s\t%s",
-                                        isLowerBound ? ">=" : "", sizeOption.formatSize(totalBytes), treePath);
-                            }
-                        }));
+        runOnEachPath(paths, path -> {
+            if (isSummary) {
+                TreeLister.TreeBytes total = new TreeLister(client).measureTree(path);
+                printTotal(path, total.byteCount(), total.isLowerBound());
+            } else {
+                new Listings(client, false, this::reportFailure).visitTree(path, _ -> {}, this::printTotal);
+            }
+        });
+    }
+
+    private void printTotal(String path, long totalBytes, boolean isLowerBound) throws IOException {
+        stdout.printLine("%s%s\t%s", isLowerBound ? ">=" : "", sizeOption.formatSize(totalBytes), path);
     }
 }

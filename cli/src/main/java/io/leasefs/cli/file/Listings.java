@@ -4,6 +4,7 @@ import com.google.common.base.Utf8;
 import io.leasefs.client.FileStatus;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.ListingPage;
+import io.leasefs.client.TreeLister;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.error.NotFoundException;
@@ -54,7 +55,7 @@ record Listings(
 
     /** Visits the entries of the directory at {@code path}, or the file at {@code path}. */
     void visitEntries(String path, EntryVisitor visitor) throws IOException {
-        var level = new Level(path);
+        var level = new Level(path, null);
         for (FileStatus entry; (entry = level.readEntry()) != null; ) {
             visitor.visitEntry(entry);
         }
@@ -67,7 +68,9 @@ record Listings(
 
     /** Does not recurse, because a path may have 2,048 components. */
     void visitTree(String path, EntryVisitor visitor, TotalVisitor totalVisitor) throws IOException {
-        var levels = new ArrayDeque<>(List.of(new Level(path)));
+        // A copy may take long over the files of one page, and must then find the next directory as it is.
+        TreeLister treeLister = isMissingDirectoryFailure ? null : new TreeLister(client);
+        var levels = new ArrayDeque<>(List.of(new Level(path, treeLister)));
         while (!levels.isEmpty()) {
             Level level = levels.element();
             FileStatus entry;
@@ -98,7 +101,7 @@ record Listings(
                 level.totalBytes += entry.length();
                 level.isTotalLowerBound |= entry.isLengthLowerBound();
             } else if (Utf8.encodedLength(entry.path()) <= FilePath.MAX_PATH_BYTES) {
-                levels.push(new Level(entry.path()));
+                levels.push(new Level(entry.path(), treeLister));
             } else {
                 level.isTotalLowerBound = true;
                 failureListener.accept(new IOException(
@@ -114,10 +117,12 @@ record Listings(
         long totalBytes;
         boolean isTotalLowerBound;
         private Iterator<FileStatus> entries = Collections.emptyIterator();
+        private final @Nullable TreeLister treeLister;
         private String lastName = "";
         private boolean hasMorePages = true;
 
-        Level(String path) {
+        Level(String path, @Nullable TreeLister treeLister) {
+            this.treeLister = treeLister;
             this.path = path;
         }
 
@@ -125,7 +130,9 @@ record Listings(
         @Nullable
         FileStatus readEntry() throws IOException {
             if (!entries.hasNext() && hasMorePages) {
-                ListingPage page = client.listDirectoryPage(path, lastName, 0, includeHealth);
+                ListingPage page = treeLister == null
+                        ? client.listDirectoryPage(path, lastName, 0, includeHealth)
+                        : treeLister.listPage(path, lastName, includeHealth);
                 if (!page.isDirectory() && !lastName.isEmpty()) {
                     throw LeaseFsException.create(ErrorCode.NOT_FOUND, "a file has replaced the directory %s", path);
                 }

@@ -72,6 +72,12 @@ final class ResponseValidator {
                         && (response.getHoldPage().getHoldsCount() > 0
                                 || !response.getHoldPage().getHasMore());
             case CREATE_READ_LINK -> response.hasReadLink();
+            case LIST_CHANGES -> response.getChangePage().hasNextCursor();
+            case LIST_QUOTAS_AFTER_DIRECTORY_ID ->
+                response.hasQuotaPage()
+                        && (response.getQuotaPage().getNextStartAfterId() == 0
+                                || response.getQuotaPage().getNextStartAfterId()
+                                        > request.getListQuotasAfterDirectoryId());
             case LIST_MULTIPART_UPLOADS -> response.hasMultipartUploadPage();
             case LIST_PARTS ->
                 response.hasPartPage() && isValidPartPage(request.getListParts(), response.getPartPage());

@@ -7,6 +7,7 @@ import io.leasefs.client.FileStatus;
 import io.leasefs.client.InodeClient;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.ListingPage;
+import io.leasefs.client.TreeLister;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.Utf8Order;
 import io.leasefs.protocol.error.LeaseFsException;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeyCursor {
     private final LeaseFsClient client;
+    private final TreeLister treeLister;
     private final String bucketPath;
     private final String prefix;
     private final String startAfterKey;
@@ -37,6 +39,7 @@ final class KeyCursor {
             LeaseFsClient client, String bucket, String prefix, String startAfterKey, boolean isRecursive, int pageSize)
             throws IOException {
         this.client = client;
+        this.treeLister = new TreeLister(client);
         this.bucketPath = "/" + bucket + "/";
         this.prefix = prefix;
         this.startAfterKey = startAfterKey;
@@ -68,7 +71,10 @@ final class KeyCursor {
     /** Returns null if the path does not exist or is not valid. */
     private @Nullable ListingPage findPage(String key, String startAfterName, int maxEntryCount) throws IOException {
         try {
-            return new InodeClient(client).listLoggedPageInUtf8Order(bucketPath + key, startAfterName, maxEntryCount);
+            return isRecursive && maxEntryCount > 1
+                    ? treeLister.listLoggedPageInUtf8Order(bucketPath + key, startAfterName, maxEntryCount)
+                    : new InodeClient(client)
+                            .listLoggedPageInUtf8Order(bucketPath + key, startAfterName, maxEntryCount);
         } catch (LeaseFsException error) {
             if (error.getCode() == ErrorCode.NOT_FOUND || error.getCode() == ErrorCode.INVALID_ARGUMENT) {
                 return null;

@@ -69,6 +69,23 @@ final class ObjectHeaders {
         return attributes;
     }
 
+    /**
+     * rclone, which stores the metadata {@code mtime}, takes an object's MD5 hash from its ETag or else from {@code md5chksum}. Without
+     * that, {@code rclone sync --checksum} would compare only sizes. The body of {@code request} must be the whole object.
+     */
+    static ObjectAttributes.Builder addHashForRclone(WriteRequest request, ObjectAttributes.Builder attributes) {
+        String hash = request.exchange().getHeader("Content-MD5");
+        if (!hash.isEmpty()
+                && request.amzHeaders().containsKey(METADATA_PREFIX + "mtime")
+                && !request.amzHeaders().containsKey(METADATA_PREFIX + "md5chksum")) {
+            attributes
+                    .addHeadersBuilder()
+                    .setName(METADATA_PREFIX + "md5chksum")
+                    .setValue(hash);
+        }
+        return attributes;
+    }
+
     /** Returns the headers that describe {@code input}, in a mutable map that ignores the case of names. */
     static Map<String, String> listResponseHeaders(HttpExchange exchange, LeaseFsInputStream input) {
         var headers = new TreeMap<String, String>(String.CASE_INSENSITIVE_ORDER);

@@ -123,7 +123,8 @@ final class WriteHandler {
         } else if (request.path().endsWith("/") && !request.path().contains("//")) {
             putDirectory(request);
         } else {
-            ObjectWriter.forObject(request, ObjectHeaders.parseHeaders(request), 0)
+            ObjectWriter.forObject(
+                            request, ObjectHeaders.addHashForRclone(request, ObjectHeaders.parseHeaders(request)), 0)
                     .storeBody();
         }
     }

@@ -135,6 +135,7 @@ final class TusSessions {
                 .setPath(path)
                 .setCreateParents(true)
                 .setResumable(true)
+                .setIsInNamedFeed(feedName != null)
                 .setPublishOnClose(uploadLength.isPresent())
                 .setKeepIncomplete(uploadLength.isPresent());
         uploadLength.ifPresent(request::setUploadLength);

@@ -141,7 +141,9 @@ public final class UploadHandler {
                 client,
                 request.getPath(),
                 UploadFeed.findName(exchange),
-                client.getUploadClient().createFile(request.build()),
+                client.getUploadClient()
+                        .createFile(request.setIsInNamedFeed(UploadFeed.findName(exchange) != null)
+                                .build()),
                 !request.getPublishOnClose(),
                 flushSchedule);
     }

@@ -171,6 +171,11 @@ public final class AccessFilter {
                     request,
                     response ->
                             callback.accept(response.hasFailure() ? response : listFeedDirectories(token, request)));
+        } else if (request.hasListQuotasAfterDirectoryId()) {
+            requestHandler.handleRequest(
+                    connection,
+                    request,
+                    response -> callback.accept(response.hasFailure() ? response : listQuotas(token, request)));
         } else if (request.hasAdmin()) {
             requestHandler.handleRequest(
                     connection,
@@ -192,6 +197,16 @@ public final class AccessFilter {
                             stateSupplier.get(), token, request.getListFeedDirectories()))
                     .build();
         });
+    }
+
+    private MetadataResponse listQuotas(TokenEntry token, MetadataRequest request) {
+        return MetadataResponse.newBuilder()
+                .setQuotaPage(stateSupplier
+                        .get()
+                        .getNamespace()
+                        .getQuotas()
+                        .listQuotas(request.getListQuotasAfterDirectoryId(), token))
+                .build();
     }
 
     private MetadataResponse createCredentials(TokenEntry token, MetadataRequest request) {

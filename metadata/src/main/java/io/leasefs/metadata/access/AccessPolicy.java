@@ -59,8 +59,10 @@ public final class AccessPolicy {
                 List.of(new ToPath(RECORD, request.getListRefusedCreations().getDirectoryPath()));
             case LIST_FOOTAGE ->
                 List.of(new ToPath(READ, request.getListFootage().getPath()));
-            // The access filter omits the feeds that the token may not read.
-            case LIST_FEED_DIRECTORIES -> ANY_TOKEN;
+            case LIST_CHANGES ->
+                List.of(new ToPath(READ, request.getListChanges().getPath()));
+            // The access filter omits the feeds and quotas that the token does not cover.
+            case LIST_FEED_DIRECTORIES, LIST_QUOTAS_AFTER_DIRECTORY_ID -> ANY_TOKEN;
             case LIST_TRASH -> List.of(new ToPath(READ, request.getListTrash().getPath()));
             case INGEST_HEARTBEAT -> List.of(new ToPath(INGEST, "/"));
             case LIST_FEEDS -> List.of(new ToPath(READ, request.getListFeeds().getPath()));
@@ -142,7 +144,7 @@ public final class AccessPolicy {
                                 object.hasDeleteObject() || object.hasDeleteDirectory() ? WRITE : RECORD,
                                 object.getPath()));
             }
-            case CHANGE_FEEDS -> List.of(session, new ToPath(ADMIN, "/"));
+            case CHANGE_FEEDS, SET_QUOTA -> List.of(session, new ToPath(ADMIN, "/"));
             case SET_HOLD ->
                 List.of(session, new ToPath(ADMIN, edit.getSetHold().getPath()));
             case SET_MODIFICATION_TIME ->

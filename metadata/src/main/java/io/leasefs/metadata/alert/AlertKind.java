@@ -195,6 +195,10 @@ public enum AlertKind {
             CRITICAL,
             "the namespace has reached its [share of the leader's heap](../guides/sizing.md#size-a-metadata-server), so each token can create only a few more files",
             "**`rm --permanent`** or **`trash empty`**, or give every metadata server a larger heap"),
+    QUOTA_REACHED(
+            WARNING,
+            "a directory has reached its [quota](../guides/quotas.md), so only recordings can write there",
+            "delete files there, or raise the limit with **`quota set`**"),
     RETENTION_DELAYED(
             WARNING,
             "the named directory's expired files are kept, because it has used its share of the [trash](../guides/retention-and-trash.md)",

@@ -71,6 +71,7 @@ public record AuditEvent(
                 && !(request instanceof EditRequest edit
                         && !edit.hasSetHold()
                         && !edit.hasSetRetention()
+                        && !edit.hasSetQuota()
                         && !edit.hasChangeFeeds());
     }
 

@@ -163,6 +163,7 @@ public final class Auditor {
                     EMPTY_TRASH,
                     RECOVER_PATH,
                     SET_RETENTION,
+                    SET_QUOTA,
                     SET_HOLD,
                     SET_MODIFICATION_TIME,
                     CHANGE_FEEDS -> true;

@@ -94,9 +94,20 @@ public final class LifecycleManager {
         return retention.describeRetention(FilePath.parse(path), clock.getMillis());
     }
 
-    /** Sets {@code trash} and adds {@code alerts}. */
+    /** Sets {@code trash} and {@code quotas}, and adds {@code alerts}. */
     public void describeLifecycle(ClusterStatus.Builder status) {
         purger.describeTrash(status);
+        List<String> fullPaths = namespace.getQuotas().describeQuotas(status);
+        if (!fullPaths.isEmpty()) {
+            status.addAlerts(
+                    Alerts.createAlert(
+                            AlertKind.QUOTA_REACHED,
+                            "%s%s reached a quota, so new files and bulk writes are refused there. Recordings continue."
+                                    .formatted(
+                                            fullPaths.getFirst(),
+                                            fullPaths.size() > 1 ? " and other directories have" : " has"),
+                            "Delete files there, or raise the limit with `leasefs quota set`. `leasefs quota ls` shows the usage."));
+        }
         String delayedPath = scanner.findDelayedDirectory();
         if (delayedPath != null) {
             status.addAlerts(

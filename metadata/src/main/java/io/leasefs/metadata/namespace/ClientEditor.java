@@ -130,6 +130,7 @@ final class ClientEditor {
                         EditResult.newBuilder().setEmptyTrash(trashEditor.emptyTrash(request.getEmptyTrash())));
             }
             case CHANGE_FEEDS -> ingestTable.changeFeeds(request.getChangeFeeds(), timeMillis);
+            case SET_QUOTA -> namespace.getQuotas().setQuota(request.getSetQuota());
             case SET_RETENTION -> retention.setPolicy(request.getSetRetention());
             case SET_HOLD ->
                 namespace

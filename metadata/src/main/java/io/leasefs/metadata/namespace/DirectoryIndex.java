@@ -23,6 +23,9 @@ public final class DirectoryIndex {
     private static final int SPLIT_INDEX = MAX_NODE_SIZE / 2;
     private static final Charset CESU_8 = Charset.forName("CESU-8");
 
+    /** Like the index, it is shared by all versions of the directory. */
+    final TreeUsage usage = new TreeUsage();
+
     private Node root = new Leaf();
 
     public boolean isEmpty() {

@@ -61,6 +61,11 @@ public record DirectoryInode(
                 id, parentId, name, modificationTimeMillis, changeTimeMillis, retentionMillis, attributes, childIds);
     }
 
+    /** Returns the current sums, also for an earlier version of the directory. */
+    public TreeUsage getUsage() {
+        return childIds.usage;
+    }
+
     DirectoryInode withImplicit(boolean isImplicit) {
         return withAttributes(attributes.toBuilder().setIsImplicit(isImplicit).build());
     }

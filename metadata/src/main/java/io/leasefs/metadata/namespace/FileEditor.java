@@ -84,6 +84,7 @@ public final class FileEditor {
         }
         Namespace.Target target =
                 request.hasObject() ? objectEditor.startWrite(sessionId, request) : namespace.findFileTarget(request);
+        namespace.getQuotas().checkFile(request, target, null);
         // A trash entry needs the normalized path.
         CreateFile publication = request.getKeepIncomplete() || request.getResumable()
                 ? request.toBuilder().setPath(target.path().toString()).build()

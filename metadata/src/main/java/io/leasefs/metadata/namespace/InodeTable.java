@@ -29,6 +29,16 @@ final class InodeTable {
     private final Long2ObjectOpenHashMap<Page> pages = new Long2ObjectOpenHashMap<>();
     private long snapshotCount;
     private long inodeBytes;
+    private Observer observer = (_, _) -> {};
+
+    interface Observer {
+        /** Is called after the change. {@code before} is null for a new inode, and {@code after} for a removed one. */
+        void onInodeChanged(@Nullable Inode before, @Nullable Inode after);
+    }
+
+    void setObserver(Observer observer) {
+        this.observer = observer;
+    }
 
     /** Estimates the heap of the inodes with their names, chunks and locations. */
     long getEstimatedHeapBytes() {
@@ -80,16 +90,19 @@ final class InodeTable {
         }
         inodeBytes += estimateHeapBytes(inode) - (previous == null ? 0 : estimateHeapBytes(previous));
         page.inodes[getSlot(inode.id())] = inode;
+        observer.onInodeChanged(previous, inode);
     }
 
     /** Removes an inode that is present. */
     void removeInode(long id) {
         Page page = getWritablePage(id);
-        inodeBytes -= estimateHeapBytes(requireNonNull(page.inodes[getSlot(id)]));
+        Inode inode = requireNonNull(page.inodes[getSlot(id)]);
+        inodeBytes -= estimateHeapBytes(inode);
         page.inodes[getSlot(id)] = null;
         if (--page.inodeCount == 0) {
             pages.remove(page.number);
         }
+        observer.onInodeChanged(inode, null);
     }
 
     /** Iterates over the live table in id order. It must not change meanwhile. */

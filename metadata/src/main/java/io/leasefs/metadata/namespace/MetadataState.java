@@ -3,6 +3,7 @@ package io.leasefs.metadata.namespace;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
+import io.leasefs.metadata.wire.ChangeLogRecord;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.IdCounters;
 import io.leasefs.metadata.wire.ImageHeader;
@@ -90,6 +91,7 @@ public final class MetadataState {
         listeners.add(unfencedChunks);
         tokens.setSigningSalt(header.getSigningSalt());
         holdsToLoad = header.getHoldsList();
+        namespace.getChangeLog().loadRecord(header.getChangeLog());
         header.getRefusedCreationsList().forEach(namespace.getRefusedCreations()::addRecord);
         clientEditor = new ClientEditor(this, feedEditor, trashEditor, objectEditor);
     }
@@ -102,6 +104,7 @@ public final class MetadataState {
                         .setNextSessionId(1))
                 .build());
         state.namespaceLoader.loadInode(new DirectoryInode(Inode.ROOT_ID, Inode.NO_PARENT_ID, "", 0));
+        state.finishLoading();
         return state;
     }
 
@@ -143,7 +146,7 @@ public final class MetadataState {
     }
 
     private StateSnapshot takeSnapshot(Maintenance storedMaintenance) {
-        ImageHeader header = LogFormat.setVersion(ImageHeader.newBuilder(), getLogFormatVersion())
+        ImageHeader header = LogFormat.setVersion(namespace.getChangeLog().encodeFields(), getLogFormatVersion())
                 .setAppliedIndex(appliedIndex)
                 .setClusterVersion(clusterVersion)
                 .setMaintenance(storedMaintenance)
@@ -424,6 +427,7 @@ public final class MetadataState {
             return;
         }
         namespace.markAllPathsChanged(timeMillis);
+        namespace.getChangeLog().loadRecord(ChangeLogRecord.getDefaultInstance());
         idAllocator.addReissuedInodeIds(maintenance.findFirstReissuedId(inodeIdLimit), inodeIdLimit);
         if (getLogFormatVersion() >= LogFormat.VERSION_7) {
             unregisteredServers.resetLimits();

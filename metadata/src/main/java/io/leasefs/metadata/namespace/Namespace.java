@@ -38,6 +38,8 @@ public final class Namespace {
     private final HoldTable holds = new HoldTable(this, holdCounts);
     private final RefusedCreations refusedCreations = new RefusedCreations(this);
     private final MultipartUploads multipartUploads = new MultipartUploads(this);
+    private final Quotas quotas = new Quotas(this);
+    private final ChangeLog changeLog = new ChangeLog(this);
     private final IdAllocator idAllocator;
     private final StateListener listener;
     private final Supplier<TrashEditor> trashEditor;
@@ -116,6 +118,33 @@ public final class Namespace {
         return multipartUploads;
     }
 
+    public Quotas getQuotas() {
+        return quotas;
+    }
+
+    public ChangeLog getChangeLog() {
+        return changeLog;
+    }
+
+    /** Starts to keep the usage of directories and the change feed in step with the inodes, once all are loaded. */
+    void startObserving() {
+        inodes.setObserver((before, after) -> {
+            quotas.onInodeChanged(before, after);
+            if (logFormatVersion >= LogFormat.VERSION_8) {
+                changeLog.onInodeChanged(before, after);
+            }
+        });
+    }
+
+    /** Returns whether a path leads to {@code inode}. */
+    boolean hasPath(Inode inode) {
+        Inode ancestor = inode;
+        while (ancestor.parentId() > 0) {
+            ancestor = getInode(ancestor.parentId());
+        }
+        return ancestor.id() == Inode.ROOT_ID;
+    }
+
     public TrashIndex getTrash() {
         return trash;
     }
@@ -155,7 +184,7 @@ public final class Namespace {
         return ids.hasNext() ? ids.nextLong() : 0;
     }
 
-    /** Returns the counts of the directories that have a retention policy. */
+    /** Returns the counts of the retention policies and the quotas, which only an administrator may remove. */
     SubtreeCounts getPolicyCounts() {
         return policyCounts;
     }
@@ -321,6 +350,7 @@ public final class Namespace {
     /** Links a closed file that was created with {@code publication}, or throws if that path does not permit it any more. */
     void publishFile(FileInode file, CreateFile publication, long timeMillis) throws LeaseFsException {
         Target target = findFileTarget(publication);
+        quotas.checkFile(publication, target, file);
         if (publication.getReplaceManifest()) {
             linkManifest(file, target, timeMillis);
         } else {
@@ -386,6 +416,7 @@ public final class Namespace {
         if (target.inode() != null) {
             throw createAlreadyExists(path);
         }
+        quotas.checkMove(content, path, null);
         long parentId = createParents(target, timeMillis);
         addChild(parentId, path.getName(), content.id(), timeMillis);
         inodes.putInode(markChanged(content.withLink(parentId, path.getName()), timeMillis));
@@ -423,6 +454,7 @@ public final class Namespace {
                 detachedDirectoryIds.remove(directory.id());
                 policyCounts.onDirectoryReclaimed(directory.id());
                 policyDirectoryIds.remove(directory.id());
+                quotas.removeDirectory(directory.id());
                 inodes.removeInode(directory.id());
             } else {
                 Inode child = getInode(directory.iterateChildIdsAfter("").nextLong());

@@ -2,7 +2,7 @@ package io.leasefs.metadata.namespace;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -36,6 +36,9 @@ final class NamespaceLoader {
                     Inode inode = inodes.get(index);
                     long siblingId = childIds.putChild(inode.name(), inode.id());
                     checkArgument(siblingId == 0, "inodes %s and %s have the same path", siblingId, inode.id());
+                    if (inode instanceof FileInode) {
+                        childIds.usage.addInode(inode, 1);
+                    }
                 }
             }
         }
@@ -69,6 +72,9 @@ final class NamespaceLoader {
             checkArgument(directory.parentId() == Inode.NO_PARENT_ID, "multipart upload %s has a parent", inode.id());
             namespace.getMultipartUploads().addUpload(directory);
         }
+        if (inode instanceof FileInode file && file.parentId() == Inode.NO_PARENT_ID) {
+            namespace.getQuotas().addPendingFile(file, 1);
+        }
         if (inode.parentId() == Inode.DETACHED_PARENT_ID) {
             namespace.markDetached(namespace.getDirectory(inode.id()));
         }
@@ -77,11 +83,20 @@ final class NamespaceLoader {
     /** Throws unless the loaded inodes form trees. */
     void finishLoading() {
         trashEditor.checkEntries();
-        var rootedDirectoryIds = new LongOpenHashSet();
+        var rootedDirectoryIds = new LongLinkedOpenHashSet();
         for (long directoryId : indexesByDirectoryId.keySet()) {
             checkAncestors(namespace.getDirectory(directoryId), rootedDirectoryIds);
         }
         indexesByDirectoryId.clear();
+        // Each directory follows its ancestors in the set.
+        while (!rootedDirectoryIds.isEmpty()) {
+            DirectoryInode directory = namespace.getDirectory(rootedDirectoryIds.removeLastLong());
+            if (directory.parentId() > 0) {
+                namespace.getDirectory(directory.parentId()).getUsage().addInode(directory, 1);
+            }
+            namespace.getQuotas().loadDirectory(directory);
+        }
+        namespace.startObserving();
         for (long id = 0; (id = namespace.findPolicyDirectoryIdAfter(id)) != 0; ) {
             namespace.getPolicyCounts().addMarks(id, 1);
         }
@@ -92,12 +107,16 @@ final class NamespaceLoader {
     }
 
     /** Refuses a cycle, on which every walk to the root would hang. Each directory is visited once in all. */
-    private void checkAncestors(Inode directory, LongOpenHashSet rootedDirectoryIds) {
-        var ancestorIds = new LongOpenHashSet(4);
+    private void checkAncestors(Inode directory, LongLinkedOpenHashSet rootedDirectoryIds) {
+        var ancestorIds = new LongLinkedOpenHashSet(4);
         for (Inode ancestor = directory;
-                ancestor.parentId() > 0 && !rootedDirectoryIds.contains(ancestor.id());
+                !rootedDirectoryIds.contains(ancestor.id());
                 ancestor = namespace.getInode(ancestor.parentId())) {
-            checkArgument(ancestorIds.add(ancestor.id()), "directory %s is its own ancestor", ancestor.id());
+            checkArgument(
+                    ancestorIds.addAndMoveToFirst(ancestor.id()), "directory %s is its own ancestor", ancestor.id());
+            if (ancestor.parentId() <= 0) {
+                break;
+            }
         }
         rootedDirectoryIds.addAll(ancestorIds);
     }

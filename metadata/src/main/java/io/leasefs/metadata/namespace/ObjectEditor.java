@@ -112,7 +112,9 @@ public final class ObjectEditor {
 
     void publishFile(long sessionId, FileInode closedFile, CreateFile publication, long timeMillis)
             throws LeaseFsException {
-        FilePath path = checkWrite(sessionId, publication).path();
+        Namespace.Target target = checkWrite(sessionId, publication);
+        namespace.getQuotas().checkFile(publication, target, closedFile);
+        FilePath path = target.path();
         ObjectCreation object = publication.getObject();
         FileInode file = closedFile.withUpload(UploadEditor.COMPLETE.toBuilder()
                 .setObjectAttributes(object.getAttributes().toByteString())
@@ -150,13 +152,12 @@ public final class ObjectEditor {
             throws LeaseFsException {
         validateAttributes(attributes);
         ByteString ownerTokenHash = sessions.getOwnerTokenHash(sessionId);
-        checkWrite(
-                sessionId,
-                CreateFile.newBuilder()
-                        .setPath(path.toString())
-                        .setCreateParents(true)
-                        .setOverwrite(tokens.canWrite(ownerTokenHash) || Manifests.isManifest(path.toString()))
-                        .build());
+        CreateFile creation = CreateFile.newBuilder()
+                .setPath(path.toString())
+                .setCreateParents(true)
+                .setOverwrite(tokens.canWrite(ownerTokenHash) || Manifests.isManifest(path.toString()))
+                .build();
+        namespace.getQuotas().checkFile(creation, checkWrite(sessionId, creation), null);
         long uploadId = idAllocator.allocateInodeId();
         uploads.addUpload(new DirectoryInode(uploadId, Inode.NO_PARENT_ID, path.toString(), timeMillis)
                 .withAttributes(DirectoryAttributes.newBuilder()
@@ -241,7 +242,7 @@ public final class ObjectEditor {
             if (hasPolicy(directory)) {
                 throw LeaseFsException.create(
                         ErrorCode.PERMISSION_DENIED,
-                        "permission denied: %s is or contains a directory with a retention policy, which S3 cannot delete",
+                        "permission denied: %s is or contains a directory with a retention policy or a quota, which S3 cannot delete",
                         path);
             }
             pathEditor.deletePath(path, true, null, timeMillis);

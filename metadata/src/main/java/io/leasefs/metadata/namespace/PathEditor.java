@@ -59,6 +59,9 @@ final class PathEditor {
             if (source instanceof DirectoryInode && target.inode() instanceof FileInode) {
                 throw LeaseFsException.create(NOT_DIRECTORY, "%s is not a directory", targetPath);
             }
+        }
+        namespace.getQuotas().checkMove(source, targetPath, target.inode());
+        if (target.inode() != null) {
             deletePath(targetPath, false, DeletionCause.OVERWRITTEN, timeMillis);
         }
         long parentId = target.parentId();

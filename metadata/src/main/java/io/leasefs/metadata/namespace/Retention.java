@@ -10,6 +10,7 @@ import io.leasefs.protocol.wire.SetRetention;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The rule by which files expire, and the edits of retention. The leader proposes candidates, and this class decides. */
@@ -21,6 +22,10 @@ public final class Retention {
 
     private static final long MIN_PERIOD_MILLIS = 1000;
     private static final long MAX_PERIOD_MILLIS = Duration.ofDays(36_500).toMillis();
+
+    /** A month, a day or an hour, such as 2027/01, 2027-01-08 or 20270108/13. A change of it needs a new log version. */
+    private static final Pattern DATE_PATH_END = Pattern.compile(
+            "(?<!\\d)20\\d\\d(?:[-_/.](?:0[1-9]|1[0-2])|[-_/.]?(?:0[1-9]|1[0-2])[-_/.]?[0-3]\\d(?:[-_/.T]?[0-2]\\d)?)$");
 
     private final Namespace namespace;
 
@@ -84,7 +89,23 @@ public final class Retention {
                     && !namespace.getHolds().isHeld(file)
                     && hasExpired(file, directory.retentionMillis(), namespace.getExpiryClockMillis())) {
                 namespace.moveToTrash(file, getRestorablePath(file), DeletionCause.EXPIRED, timeMillis);
+                if (namespace.getLogFormatVersion() >= LogFormat.VERSION_8) {
+                    removeDateDirectories(file.parentId(), timeMillis);
+                }
             }
+        }
+    }
+
+    /** Any other empty directory stays, because a writer may expect it. The file's expiry has shown that no hold covers these. */
+    private void removeDateDirectories(long directoryId, long timeMillis) {
+        DirectoryInode directory = namespace.getDirectory(directoryId);
+        while (directory.childIds().isEmpty()
+                && !namespace.getPolicyCounts().containsMark(directory)
+                && DATE_PATH_END.matcher(namespace.describeInode(directory)).find()) {
+            namespace.removeChild(directory, timeMillis);
+            namespace.discardInode(directory);
+            namespace.reclaimInodes(1);
+            directory = namespace.getDirectory(directory.parentId());
         }
     }
 

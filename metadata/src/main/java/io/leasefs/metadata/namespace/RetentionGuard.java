@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a token that is not an administrator's from shortening the retention of a file or of a path. Such a token may
- * not remove, move or restore a directory that has a policy, nor bring a file under a shorter period. It may delete files.
+ * not remove, move or restore a directory that has a policy or a quota, nor bring a file under a shorter period. It may delete files.
  */
 public final class RetentionGuard {
     private final Namespace namespace;
@@ -73,7 +73,7 @@ public final class RetentionGuard {
                 && namespace.getPolicyCounts().containsMark(inode)) {
             throw LeaseFsException.create(
                     ErrorCode.PERMISSION_DENIED,
-                    "permission denied: only an admin token may delete, move, replace or restore %s, which is or contains a directory with a retention policy",
+                    "permission denied: only an admin token may delete, move, replace or restore %s, which is or contains a directory with a retention policy or a quota",
                     path);
         }
     }

@@ -53,6 +53,7 @@ final class EditValidator {
             case RESTORE ->
                 List.of(request.getRestore().getPath(), request.getRestore().getTargetPath());
             case EMPTY_TRASH -> List.of(request.getEmptyTrash().getPath());
+            case SET_QUOTA -> List.of(request.getSetQuota().getPath());
             case SET_RETENTION -> List.of(request.getSetRetention().getPath());
             case SET_HOLD -> List.of(request.getSetHold().getPath());
             case SET_MODIFICATION_TIME ->

@@ -46,6 +46,7 @@ public final class Leader implements LeaderContext {
     private final LifecycleManager lifecycle;
     private final GrowthRecorder growthRecorder;
     private final IngestManager ingest;
+    private final ChangeWatchers watchers;
     private final RequestHandler requestHandler;
     private final NamespaceBudget namespaceBudget;
     private final CompletedCommands completedCommands = new CompletedCommands();
@@ -83,6 +84,7 @@ public final class Leader implements LeaderContext {
                 () -> storage.getLeader().getRepair().canDeleteReplicas() ? storage.measureSpace() : null);
         namespaceBudget = new NamespaceBudget(state, Runtime.getRuntime().maxMemory(), this::isRetriedEdit);
         ingest = new IngestManager(loop, this, state.getIngestTable());
+        watchers = new ChangeWatchers(loop, state);
         requestHandler = new RequestHandler(
                 term,
                 settings,
@@ -94,6 +96,7 @@ public final class Leader implements LeaderContext {
                 epochSteps,
                 lifecycle,
                 ingest,
+                watchers,
                 completedCommands);
     }
 
@@ -106,6 +109,7 @@ public final class Leader implements LeaderContext {
     public void stop() {
         storage.onLeaderStop();
         ingest.stop();
+        watchers.close();
         leaseClock.stop();
         editBatcher.close();
         readBatcher.close();

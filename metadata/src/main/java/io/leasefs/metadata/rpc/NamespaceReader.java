@@ -50,6 +50,18 @@ final class NamespaceReader {
     /** Exceeds one file per second in a period of a day. */
     private static final int MAX_NUMBERED_NAME_COUNT = 100_000;
 
+    private static final int MAX_NESTING_DEPTH = 8;
+
+    /** What a page and its nested pages may still contain and examine. */
+    private static final class PageBudget {
+        int entryCount;
+        int chunkCount = MAX_HEALTH_CHUNKS;
+
+        PageBudget(int entryCount) {
+            this.entryCount = entryCount;
+        }
+    }
+
     private final MetadataState state;
     private final Namespace namespace;
     private final StorageManager storage;
@@ -87,15 +99,46 @@ final class NamespaceReader {
             return page.addEntries(describeInode(inode, request.getIncludeHealth()))
                     .build();
         }
+        if (request.getIncludesUsage()) {
+            page.setUsage(directory.getUsage().toMessage());
+        }
+        return fillPage(
+                page,
+                directory,
+                request,
+                new PageBudget(limitPageSize(request.getMaxEntryCount(), MAX_PAGE_ENTRIES)),
+                0);
+    }
+
+    private DirectoryPage fillPage(
+            DirectoryPage.Builder page, DirectoryInode directory, ListDirectory request, PageBudget budget, int depth) {
+        String startAfterName = depth == 0 ? request.getStartAfterName() : "";
         Iterator<Inode> children = request.getIsUtf8Order()
-                ? new Utf8OrderIterator(namespace, directory, request.getStartAfterName())
-                : Iterators.transform(directory.iterateChildIdsAfter(request.getStartAfterName()), namespace::getInode);
-        int maxEntryCount = limitPageSize(request.getMaxEntryCount(), MAX_PAGE_ENTRIES);
-        int examinedChunkCount = 0;
-        while (children.hasNext() && page.getEntriesCount() < maxEntryCount && examinedChunkCount < MAX_HEALTH_CHUNKS) {
-            InodeStatus entry = describeInode(children.next(), request.getIncludeHealth());
+                ? new Utf8OrderIterator(namespace, directory, startAfterName)
+                : Iterators.transform(directory.iterateChildIdsAfter(startAfterName), namespace::getInode);
+        while (children.hasNext() && budget.entryCount > 0 && budget.chunkCount > 0) {
+            Inode child = children.next();
+            InodeStatus entry = describeInode(child, request.getIncludeHealth());
+            budget.entryCount--;
+            budget.chunkCount -= entry.getHealth().getChunkCount();
+            if (child instanceof DirectoryInode subdirectory && request.getIncludesUsage()) {
+                entry = entry.toBuilder()
+                        .setUsage(subdirectory.getUsage().toMessage())
+                        .build();
+            }
+            // The length of an open file needs its chunk servers, and then a second request for its page.
+            if (child instanceof DirectoryInode subdirectory
+                    && request.getNestsSubdirectories()
+                    && depth < MAX_NESTING_DEPTH
+                    && !subdirectory.getUsage().hasOpenFile()
+                    && subdirectory.getUsage().getFileCount() <= budget.entryCount) {
+                DirectoryPage nestedPage =
+                        fillPage(DirectoryPage.newBuilder(), subdirectory, request, budget, depth + 1);
+                entry = nestedPage.getHasMore()
+                        ? entry
+                        : entry.toBuilder().setChildren(nestedPage).build();
+            }
             page.addEntries(entry);
-            examinedChunkCount += entry.getHealth().getChunkCount();
         }
         return page.setIsDirectory(true).setHasMore(children.hasNext()).build();
     }

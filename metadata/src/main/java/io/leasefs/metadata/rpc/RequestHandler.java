@@ -10,7 +10,9 @@ import io.leasefs.metadata.lifecycle.LifecycleManager;
 import io.leasefs.metadata.log.EditBatcher;
 import io.leasefs.metadata.log.ReadBatcher;
 import io.leasefs.metadata.log.Responses;
+import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.FootagePages;
+import io.leasefs.metadata.namespace.LogFormat;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.storage.StorageLeader;
 import io.leasefs.metadata.storage.StorageManager;
@@ -52,6 +54,7 @@ final class RequestHandler {
     private final LifecycleManager lifecycle;
     private final IngestManager ingest;
     private final NamespaceReader reader;
+    private final ChangeWatchers watchers;
     private final CompletedCommands completedCommands;
     private final MetadataResponse pingResponse;
 
@@ -66,6 +69,7 @@ final class RequestHandler {
             EpochSteps epochSteps,
             LifecycleManager lifecycle,
             IngestManager ingest,
+            ChangeWatchers watchers,
             CompletedCommands completedCommands) {
         this.completedCommands = completedCommands;
         this.pingResponse = MetadataResponse.newBuilder().setLeaderTerm(term).build();
@@ -78,6 +82,7 @@ final class RequestHandler {
         this.sessionMonitor = sessionMonitor;
         this.lifecycle = lifecycle;
         this.ingest = ingest;
+        this.watchers = watchers;
         this.reader = new NamespaceReader(state, storage, editBatcher, settings.chunkSizeBytes());
     }
 
@@ -91,7 +96,9 @@ final class RequestHandler {
         switch (request.getBodyCase()) {
             case PING -> callback.accept(pingResponse);
             case EDIT ->
-                proposeClientEdit(request.getEdit(), response -> callback.accept(addFirstPipeline(request, response)));
+                proposeClientEdit(
+                        removeUnloggableHint(request.getEdit()),
+                        response -> callback.accept(addFirstPipeline(request, response)));
             case OPEN_SESSION -> openSession(request.getToken(), callback);
             case CLOSE_SESSION_ID ->
                 editBatcher.proposeEdit(
@@ -156,7 +163,9 @@ final class RequestHandler {
                         response -> response.setHoldPage(
                                 state.getNamespace().getHolds().listHolds(request.getListHoldsAfterInodeId())));
             // The access filter, which knows the token, adds the page.
-            case LIST_FEED_DIRECTORIES -> answerRead(caller, response -> response);
+            case LIST_FEED_DIRECTORIES, LIST_QUOTAS_AFTER_DIRECTORY_ID -> answerRead(caller, response -> response);
+            case LIST_CHANGES ->
+                runAfterBarrier(caller, () -> watchers.handleRequest(connection, request.getListChanges(), callback));
             case LIST_MULTIPART_UPLOADS ->
                 answerRead(
                         caller,
@@ -242,7 +251,8 @@ final class RequestHandler {
 
     private Read createAllocation(AllocatePipeline request) {
         return response -> {
-            state.getFileEditor().getLeasedFile(request.getLease());
+            FileInode file = state.getFileEditor().getLeasedFile(request.getLease());
+            state.getNamespace().getQuotas().checkAllocation(file, state.getFeeds());
             return response.setPipeline(choosePipeline(request));
         };
     }
@@ -290,6 +300,15 @@ final class RequestHandler {
                         request.hasClose()
                                 ? result -> answerClose(request.getClose().getLease(), result, callback)
                                 : callback));
+    }
+
+    /** No quota exists before log version 8, and a recording must not wait for that version. */
+    private EditRequest removeUnloggableHint(EditRequest request) {
+        return request.getCreate().getIsInNamedFeed() && state.getLogFormatVersion() < LogFormat.VERSION_8
+                ? request.toBuilder()
+                        .setCreate(request.getCreate().toBuilder().clearIsInNamedFeed())
+                        .build()
+                : request;
     }
 
     private MetadataResponse addPacketVersion(MetadataResponse response) {

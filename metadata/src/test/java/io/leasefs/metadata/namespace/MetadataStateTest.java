@@ -9,6 +9,7 @@ import io.leasefs.metadata.wire.LogEntry;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.security.Permission;
 import io.leasefs.protocol.security.Token;
+import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
@@ -56,6 +57,13 @@ class MetadataStateTest {
         assertThat(openSessionsUntilRefusal(driver, "editors")).isEqualTo(expectedCount / 2);
     }
 
+    private static List<Object> describeUsage(StateDriver driver) {
+        Namespace namespace = driver.getState().getNamespace();
+        ClusterStatus.Builder status = ClusterStatus.newBuilder();
+        namespace.getQuotas().describeQuotas(status);
+        return List.of(namespace.getDirectory(Inode.ROOT_ID).getUsage().toMessage(), status.build());
+    }
+
     private static int openSessionsUntilRefusal(StateDriver driver, String tokenName) throws IOException {
         ByteString hash = Token.computeHash(ByteString.copyFromUtf8(tokenName));
         driver.applyEdit(Edit.newBuilder()
@@ -80,6 +88,7 @@ class MetadataStateTest {
             assertThat(restartedDriver.applyEdit(edit)).isEqualTo(driver.applyEdit(edit));
             if (step % 17 == 0) {
                 restartedDriver.reloadState();
+                assertThat(describeUsage(restartedDriver)).isEqualTo(describeUsage(driver));
             }
             driver.getState().getNamespace().iterateFiles().forEachRemaining(file -> {
                 if (!file.isOpen()) {

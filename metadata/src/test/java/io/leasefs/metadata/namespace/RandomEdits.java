@@ -21,12 +21,14 @@ import io.leasefs.protocol.wire.MultipartUploadStatus;
 import io.leasefs.protocol.wire.ObjectAttributes;
 import io.leasefs.protocol.wire.ObjectCreation;
 import io.leasefs.protocol.wire.ObjectEdit;
+import io.leasefs.protocol.wire.Quota;
 import io.leasefs.protocol.wire.Rename;
 import io.leasefs.protocol.wire.RestoreEntry;
 import io.leasefs.protocol.wire.ResumeUpload;
 import io.leasefs.protocol.wire.RetentionPolicy;
 import io.leasefs.protocol.wire.SealChunks;
 import io.leasefs.protocol.wire.SetObjectChecksum;
+import io.leasefs.protocol.wire.SetQuota;
 import io.leasefs.protocol.wire.SetRetention;
 import io.leasefs.protocol.wire.UploadId;
 import java.util.List;
@@ -182,7 +184,17 @@ public final class RandomEdits {
 
     private EditRequest.Builder generateNamespaceRequest() {
         EditRequest.Builder request = EditRequest.newBuilder();
-        return switch (random.nextInt(15)) {
+        return switch (random.nextInt(16)) {
+            case 15 ->
+                request.setSetQuota(SetQuota.newBuilder()
+                        .setPath(generatePath())
+                        .setQuota(
+                                random.nextBoolean()
+                                        ? Quota.getDefaultInstance()
+                                        : Quota.newBuilder()
+                                                .setMaxBytes(perturbValue(30))
+                                                .setMaxFiles(perturbValue(3))
+                                                .build()));
             case 13, 14 -> request.setCreate(generateObjectCreation());
             case 0 ->
                 request.setMakeDirectory(

@@ -69,10 +69,7 @@ public final class SingleFile implements Destination {
         this.lengthListener = lengthListener;
         membership = writer.thenApply(opened -> FeedMembership.createNamed(client, feedName, opened.getFileId()));
         unparsedOpener = new FileOpener(
-                new FeedClient(client),
-                new FileNames(path, 0),
-                FileNames.UNPARSED_SUFFIX,
-                unparsedPath -> client.createFile(unparsedPath, CREATE_OPTIONS));
+                new FeedClient(client), new FileNames(path, 0), FileNames.UNPARSED_SUFFIX, this::createFile);
     }
 
     /** Returns the writer, once {@link #acquireAccess} has opened the file. */
@@ -160,12 +157,17 @@ public final class SingleFile implements Destination {
 
     private CompletableFuture<AsyncWriter> openWriter() {
         return switch (mode) {
-            case CREATE, NONE -> client.createFile(path, CREATE_OPTIONS);
+            case CREATE, NONE -> createFile(path);
             case APPEND -> client.appendFile(path);
             case TAKE_OVER_EXISTING -> takeOverFile();
-            case TAKE_OVER ->
-                retryAfterError(takeOverFile(), ErrorCode.NOT_FOUND, () -> client.createFile(path, CREATE_OPTIONS));
+            case TAKE_OVER -> retryAfterError(takeOverFile(), ErrorCode.NOT_FOUND, () -> createFile(path));
         };
+    }
+
+    private CompletableFuture<AsyncWriter> createFile(String filePath) {
+        return isLive
+                ? new FeedClient(client).createNamedFeedFile(filePath)
+                : client.createFile(filePath, CREATE_OPTIONS);
     }
 
     /** It tries to append first, so that a refusal for another reason, such as a legal hold, fences nobody. */

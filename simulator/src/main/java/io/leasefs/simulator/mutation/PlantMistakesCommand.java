@@ -151,6 +151,8 @@ public final class PlantMistakesCommand implements Callable<Integer> {
         command.addAll(mistake.options());
         if (mistake.expectedChecks().getFirst().startsWith("ingest-")) {
             command.add("--ingest");
+        } else if (mistake.expectedChecks().getFirst().startsWith("object-")) {
+            command.add("--objects");
         }
         return new ProcessBuilder(command).redirectError(Redirect.INHERIT);
     }

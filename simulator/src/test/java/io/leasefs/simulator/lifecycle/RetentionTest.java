@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leasefs.client.AsyncClient;
+import io.leasefs.client.FileStatus;
 import io.leasefs.client.RetentionPolicies;
 import io.leasefs.client.simulation.SimulatedClient;
 import io.leasefs.protocol.ChunkId;
@@ -14,6 +15,7 @@ import io.leasefs.protocol.wire.RetentionPolicy;
 import io.leasefs.protocol.wire.TrashEntryStatus;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -24,6 +26,29 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class RetentionTest extends LifecycleFixture {
     private static final Duration PERIOD = Duration.ofSeconds(200);
     private static final RetentionPolicy POLICY = RetentionPolicies.ofPeriod(PERIOD);
+
+    @Test
+    void removesOnlyTheEmptiedDirectoriesOfDates() throws IOException {
+        for (String directory :
+                List.of("1/2027-01-08", "2/2027/01/08", "3/20270108/13", "2027", "202701", "4/2027-01-08")) {
+            createEmptyFiles("/cameras/" + directory, 1);
+        }
+        client.createFile("/cameras/4/2027-01-08/open");
+
+        cluster.waitForResult(asyncClient.setRetention("/cameras", RetentionPolicies.ofPeriod(Duration.ofSeconds(1))));
+        cluster.runFor(Duration.ofSeconds(10));
+
+        var paths = new ArrayList<>(List.of("/cameras"));
+        for (int index = 0; index < paths.size(); index++) {
+            cluster.waitForResult(asyncClient.listDirectory(paths.get(index))).stream()
+                    .filter(FileStatus::isDirectory)
+                    .forEach(entry -> paths.add(entry.path()));
+        }
+        assertThat(paths.subList(1, paths.size()))
+                .map(path -> path.substring("/cameras/".length()))
+                .containsExactlyInAnyOrder("1", "2", "2/2027", "3", "2027", "202701", "4", "4/2027-01-08");
+        restorePath("/cameras/2/2027/01/08/0");
+    }
 
     @Test
     void countsFromTheCloseAndIgnoresWallClocks() throws IOException {

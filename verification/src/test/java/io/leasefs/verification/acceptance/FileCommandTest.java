@@ -219,11 +219,13 @@ class FileCommandTest {
         cluster.client().createDirectory(longName, false);
         cluster.client().renamePath("/d", longName + "/d", false);
         cluster.writeFile(longName + "/later", CONTENT, 7);
-        CommandResult usage = commands.runCommand("du", "-s", longName);
+        CommandResult usage = commands.runCommand("du", longName);
         CommandResult check = commands.runCommand("fsck", longName);
 
         usage.assertFailure("skipped " + longName + "/d/d", "longer than 4096 bytes");
-        assertThat(usage.getText()).isEqualTo(">=7\t" + longName + "\n");
+        assertThat(usage.getLines()).endsWith(">=7\t" + longName);
+        assertThat(commands.runCommand("du", "-s", longName).assertSuccess().getText())
+                .isEqualTo("12\t" + longName + "\n");
         check.assertFailure("skipped " + longName + "/d/d");
         assertThat(check.getText()).contains("1 files, 1 chunks");
         cluster.client().deletePathPermanently(longName, true);

@@ -36,10 +36,7 @@ class StoredSchemaTest {
     private static void describeMessage(Descriptor message, Set<String> lines) {
         for (FieldDescriptor field : message.getFields()) {
             String typeName = switch (field.getType()) {
-                case MESSAGE -> {
-                    describeMessage(field.getMessageType(), lines);
-                    yield field.getMessageType().getName();
-                }
+                case MESSAGE -> field.getMessageType().getName();
                 case ENUM -> {
                     for (EnumValueDescriptor value : field.getEnumType().getValues()) {
                         lines.add(
@@ -49,13 +46,16 @@ class StoredSchemaTest {
                 }
                 default -> field.getType().name();
             };
-            lines.add("%s.%s = %d: %s%s"
+            boolean isNew = lines.add("%s.%s = %d: %s%s"
                     .formatted(
                             message.getName(),
                             field.getName(),
                             field.getNumber(),
                             field.isRepeated() ? "repeated " : "",
                             typeName));
+            if (isNew && field.getType() == FieldDescriptor.Type.MESSAGE) {
+                describeMessage(field.getMessageType(), lines);
+            }
         }
     }
 }

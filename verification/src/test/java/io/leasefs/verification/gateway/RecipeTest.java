@@ -69,6 +69,26 @@ class RecipeTest {
     }
 
     @Test
+    void makesProxyOfEachRecordingAlsoAfterRestart() throws Exception {
+        Path recording = directory.resolve("recording.ts");
+        Ffmpeg.runCommand("-i " + clip + " -t 1 -an -c copy " + recording).assertSuccess();
+        RunningCommand loop = recipes.startRecipe("Make a proxy of each recording");
+        waitUntil("the watch has started", () -> loop.getErrorText().contains("watching from cursor"));
+        gateway.putFile(DIRECTORY + "/first.ts", Files.readAllBytes(recording));
+        gateway.waitForLength("/proxies" + DIRECTORY + "/first.mp4", 1);
+
+        recipes.close();
+        gateway.putFile(DIRECTORY + "/second%20one.ts", Files.readAllBytes(recording));
+        recipes.startRecipe("Make a proxy of each recording");
+
+        String proxyPath = "/proxies" + DIRECTORY + "/second one.mp4";
+        gateway.waitForLength(proxyPath, 1);
+        assertThat(Ffmpeg.decodeFrames(
+                        "-i " + Files.write(directory.resolve("result.mp4"), gateway.readFile(proxyPath))))
+                .hasSameSizeAs(Ffmpeg.decodeFrames("-i " + recording));
+    }
+
+    @Test
     void recordsEveryFrameWithSpool() throws Exception {
         runRecipe("With leasefs record").assertSuccess();
 

@@ -10,6 +10,7 @@ import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import io.leasefs.cli.cluster.LocalNode;
 import io.leasefs.client.LeaseFsClient;
+import io.leasefs.client.ObjectClient;
 import io.leasefs.protocol.error.NotFoundException;
 import io.leasefs.protocol.error.OutcomeUnknownException;
 import io.leasefs.protocol.security.Permission;
@@ -266,6 +267,22 @@ final class S3Test {
         runAws(keys, "s3", "rb", "--force", "s3://proxies").assertSuccess();
         assertThat(gateway.cluster.client().listTrashPage("/proxies", null).getEntriesCount())
                 .isEqualTo(4);
+    }
+
+    @Test
+    void rcloneSynchronizesByChecksum() throws Exception {
+        S3Credentials keys = new ObjectClient(gateway.cluster.client()).getWriteCredentials();
+        Path source = Files.createDirectory(directory.resolve("source"));
+        ProcessBuilder sync = createRclone("sync", "--checksum", source.toString(), "leasefs:synchronized");
+        sync.environment().put("RCLONE_CONFIG_LEASEFS_ACCESS_KEY_ID", keys.getAccessKeyId());
+        sync.environment().put("RCLONE_CONFIG_LEASEFS_SECRET_ACCESS_KEY", keys.getSecretAccessKey());
+
+        for (byte[] content : List.of(new byte[100], CONTENT.generateBytes(0, 100))) {
+            Files.write(source.resolve("a"), content);
+            runClient(sync).assertSuccess();
+        }
+
+        assertThat(gateway.cluster.verifyFile("/synchronized/a", CONTENT)).isEqualTo(100);
     }
 
     @Test

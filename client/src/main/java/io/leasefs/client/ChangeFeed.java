@@ -1,0 +1,112 @@
+package io.leasefs.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Ascii;
+import io.leasefs.protocol.wire.ChangeCursor;
+import io.leasefs.protocol.wire.ChangeEvent;
+import io.leasefs.protocol.wire.ChangePage;
+import io.leasefs.protocol.wire.ListChanges;
+import io.leasefs.protocol.wire.MetadataRequest;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the changes of the files at and below a path, in log order. It continues through a failover without skipping or repeating
+ * an event. One call may be pending at a time.
+ */
+public final class ChangeFeed {
+    private static final Pattern CURSOR = Pattern.compile("([0-9]{1,9})-([0-9]{1,18})");
+
+    /** An event, with the cursor from which a later feed continues after it. */
+    public record Change(String cursor, ChangeEvent event) {
+        /** Returns the fields of its JSON object. */
+        public Map<String, Object> listFields() {
+            var fields = new LinkedHashMap<String, Object>();
+            fields.put("cursor", cursor);
+            fields.put("event", Ascii.toLowerCase(event.getKind().name()));
+            fields.put("path", event.getPath());
+            fields.put("length", event.getLength());
+            fields.put("type", event.getIsDirectory() ? "directory" : "file");
+            fields.put("open", event.getIsOpen());
+            if (!event.getSourcePath().isEmpty()) {
+                fields.put("from", event.getSourcePath());
+            }
+            return fields;
+        }
+    }
+
+    private final AsyncClient client;
+    private final String path;
+    private volatile @Nullable ChangeCursor cursor;
+    private volatile boolean isFirstRead = true;
+
+    /**
+     * @param cursor from a {@link Change} or {@link #getCursor}. With the empty string, the first read returns no change, and
+     *     the later ones return all that follow it
+     * @throws IllegalArgumentException if {@code cursor} is malformed
+     */
+    public ChangeFeed(AsyncClient client, String path, String cursor) {
+        this.client = client;
+        this.path = path;
+        Matcher fields = CURSOR.matcher(cursor);
+        checkArgument(fields.matches() || cursor.isEmpty(), "a cursor has the form 0-123, as in an event");
+        this.cursor = cursor.isEmpty()
+                ? null
+                : ChangeCursor.newBuilder()
+                        .setGeneration(Integer.parseInt(fields.group(1)))
+                        .setSequenceNumber(Long.parseLong(fields.group(2)))
+                        .build();
+    }
+
+    public static boolean isValidCursor(String cursor) {
+        return cursor.isEmpty() || CURSOR.matcher(cursor).matches();
+    }
+
+    /** Returns the cursor after all that has been read, or the empty string before the first read of a feed without one. */
+    public String getCursor() {
+        ChangeCursor position = cursor;
+        return position == null ? "" : formatCursor(position.getGeneration(), position.getSequenceNumber());
+    }
+
+    /**
+     * Returns the next changes, or none after a few seconds without one. The first call does not wait. Fails with {@code PRECONDITION_FAILED} if the events after
+     * the cursor are no longer known. After any other failure the call may be repeated.
+     */
+    public CompletableFuture<List<Change>> readChanges() {
+        ListChanges.Builder request = ListChanges.newBuilder().setSkipsWait(isFirstRead);
+        isFirstRead = false;
+        ChangeCursor position = cursor;
+        if (position != null) {
+            request.setCursor(position);
+        }
+        return AsyncClient.callWithPath(
+                        path,
+                        validPath -> client.getMetadata()
+                                .callLeader(MetadataRequest.newBuilder().setListChanges(request.setPath(validPath))))
+                .thenApply(response -> {
+                    ChangePage page = response.getChangePage();
+                    cursor = page.getNextCursor();
+                    return page.getEventsList().stream()
+                            .map(event -> new Change(
+                                    formatCursor(page.getNextCursor().getGeneration(), event.getNextSequenceNumber()),
+                                    event))
+                            .toList();
+                });
+    }
+
+    /** Like {@link #readChanges}, but blocks. */
+    public List<Change> waitForChanges() throws IOException {
+        return BlockingCalls.waitForResult(readChanges());
+    }
+
+    private static String formatCursor(int generation, long sequenceNumber) {
+        return generation + "-" + sequenceNumber;
+    }
+}
