@@ -24,7 +24,7 @@ final class ClusterSizeOptions {
     @Option(
             names = "--leases",
             paramLabel = "N",
-            description = "Open files, each with its own session. Default: ${DEFAULT-VALUE}.")
+            description = "Open files. Default: ${DEFAULT-VALUE}.")
     int leaseCount = 90;
 
     @Spec(Spec.Target.MIXEE)

@@ -1,5 +1,9 @@
 package io.leasefs.benchmarks;
 
+import io.leasefs.benchmarks.scale.BurstBenchmark;
+import static java.util.Objects.requireNonNullElse;
+import org.jspecify.annotations.Nullable;
+import java.util.List;
 import io.leasefs.benchmarks.emulation.ClusterSize;
 import io.leasefs.benchmarks.measurement.Report;
 import io.leasefs.benchmarks.scale.BackgroundBenchmark;
@@ -17,6 +21,9 @@ import picocli.CommandLine.Option;
 abstract class ScaleCommand extends ReportCommand {
     /** Gives each day directory a file. */
     private static final long MIN_CHUNK_COUNT = 1000;
+
+/** Each session has a socket to every metadata server, beside those of the emulated chunk servers. */
+private static final int MAX_SESSION_COUNT = 2000;
 
     @Mixin
     ClusterSizeOptions sizeOptions = new ClusterSizeOptions();
@@ -58,14 +65,30 @@ abstract class ScaleCommand extends ReportCommand {
                 new ScaleSettings(temporaryDirectory, cluster, editsPerSecond));
     }
 
-    @Command(
+    final void checkSessionCount(int sessionCount) {
+    if (sessionCount < 1 || sessionCount > Math.min(MAX_SESSION_COUNT, sizeOptions.leaseCount)) {
+        throw createUsageError("--sessions must be between 1 and %d, and at most --leases %d, got %d".formatted(MAX_SESSION_COUNT, sizeOptions.leaseCount, sessionCount));
+    }
+}
+
+@Command(
             name = "failover",
             description =
                     "Measure hot failovers, a cold start and the memory of three metadata servers with emulated chunk servers.")
     static final class FailoverCommand extends ScaleCommand {
+@Option(names = "--sessions", paramLabel = "N", description = "Hold the leases in N sessions, as feeds of 4 Mbit/s that create and seal chunks. Default: an idle writer per lease.")
+@Nullable Integer sessionCount;
+
+@Option(names = "--pause", paramLabel = "TIME", description = "Pause all metadata servers for this time. Default: 20s with --sessions, and otherwise no pause.")
+@Nullable Duration pauseTime;
+
         @Override
         Report measureCluster(ClusterSize size, ScaleSettings settings) throws IOException, InterruptedException {
-            return FailoverBenchmark.runBenchmark(size, settings);
+            if (sessionCount == null) {
+    return FailoverBenchmark.runBenchmark(size, 0, requireNonNullElse(pauseTime, Duration.ZERO), settings);
+}
+checkSessionCount(sessionCount);
+return FailoverBenchmark.runBenchmark(size, sessionCount, requireNonNullElse(pauseTime, Duration.ofSeconds(20)), settings);
         }
     }
 
@@ -85,4 +108,28 @@ abstract class ScaleCommand extends ReportCommand {
             return BackgroundBenchmark.runBenchmark(size, settings, timeLimit);
         }
     }
+
+@Command(name = "bursts", description = "Measure the events that make many feeds call the leader at once, with emulated chunk servers.")
+static final class BurstsCommand extends ScaleCommand {
+    @Option(names = "--sessions", paramLabel = "N", description = "The sessions that hold the leases. Default: ${DEFAULT-VALUE}.")
+    int sessionCount = 3;
+
+    @Option(names = "--events", paramLabel = "EVENT", split = ",", description = "idle, roll-over, ingest-crash, building-loss or building-return, each optionally followed by +kill-leader or +pause-leader. Default: each of the five.")
+    List<String> scenarios = List.of("idle", "roll-over", "ingest-crash", "building-loss", "building-return");
+
+    @Option(names = "--duration", paramLabel = "TIME", description = "The length of the event idle. A quarter of it precedes each event. Default: 12s.")
+    Duration idleTime = Duration.ofSeconds(12);
+
+    @Override
+    Report measureCluster(ClusterSize size, ScaleSettings settings) throws IOException, InterruptedException {
+        checkSessionCount(sessionCount);
+        List<BurstBenchmark.Scenario> parsedScenarios;
+        try {
+            parsedScenarios = scenarios.stream().map(BurstBenchmark.Scenario::parse).toList();
+        } catch (IllegalArgumentException error) {
+            throw createUsageError("--events: " + error.getMessage());
+        }
+        return BurstBenchmark.runBenchmark(size, sessionCount, settings, parsedScenarios, idleTime);
+    }
+}
 }

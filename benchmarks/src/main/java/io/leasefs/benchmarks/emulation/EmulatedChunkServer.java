@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  * take effect at once, except for copies. Confined to its loop.
  */
 final class EmulatedChunkServer {
-    private static final long CHUNK_BYTES = 64L << 20;
+    static final long CHUNK_BYTES = 64L << 20;
     private static final long SPARE_CAPACITY_BYTES = 4L << 40;
 
     final int serverIndex;
@@ -53,6 +53,7 @@ final class EmulatedChunkServer {
     final Network network;
     final EmulatedInventory inventory;
     final CommandObserver observer;
+final EmulatedPipelines pipelines = new EmulatedPipelines();
     private final ChunkServerRecord registration;
     private long capacityBytes;
     private final List<EmulatedReportConnection> connections;
@@ -62,7 +63,7 @@ final class EmulatedChunkServer {
     private LeaderTerm acceptedTerm = LeaderTerm.getDefaultInstance();
     private LogPosition seenPosition =
             LogPosition.newBuilder().setIndex(SyntheticImage.LOG_INDEX).build();
-    private EventLoop.@Nullable Timer heartbeatTimer;
+    private volatile EventLoop.@Nullable Timer heartbeatTimer;
 
     EmulatedChunkServer(
             SyntheticNamespace namespace,
@@ -102,7 +103,23 @@ final class EmulatedChunkServer {
         inventory.putReplica(replica.build());
     }
 
-    /** Makes the server report no space, so that the leader places no new replica on it. */
+    /** Creates an empty replica for a writer. A stopped server stores it too, as if it had stopped directly afterwards. */
+void createReplica(EmulatedChunk chunk) {
+    pipelines.addChunk(chunk, chunk.placement.memberIds().getFirst() == registration.getStorageId());
+    changeReplica(EmulatedInventory.createReport(chunk.id, ReplicaState.UNSEALED)
+        .setVersion(chunk.lease.getEpoch()).setPipelineId(chunk.pipelineId).setHasWriterVersion(true));
+    sendChanges();
+}
+
+List<ReplicaReport> listNonCurrentReplicas() {
+    return inventory.listNonCurrentReplicas().stream().map(pipelines::addFlushedBytes).toList();
+}
+
+private ReplicaReport describeReplica(ChunkId chunkId) {
+    return pipelines.addFlushedBytes(inventory.describeReplica(chunkId));
+}
+
+/** Makes the server report no space, so that the leader places no new replica on it. */
     void clearCapacity() {
         capacityBytes = 0;
     }
@@ -115,15 +132,15 @@ final class EmulatedChunkServer {
         }
     }
 
-    void stop() {
-        if (heartbeatTimer != null) {
-            heartbeatTimer.cancel();
+    void stop() { EventLoop.Timer timer = heartbeatTimer; if (timer != null) {
+            timer.cancel();
             heartbeatTimer = null;
             connections.forEach(EmulatedReportConnection::disconnect);
         }
     }
 
-    boolean isRunning() {
+    /** Any thread may call it. */
+boolean isRunning() {
         return heartbeatTimer != null;
     }
 
@@ -191,7 +208,7 @@ final class EmulatedChunkServer {
 
     private void sealReplica(SealReplica seal) {
         var chunkId = new ChunkId(seal.getFileId(), seal.getChunkIndex());
-        ReplicaReport replica = inventory.describeReplica(chunkId);
+        ReplicaReport replica = describeReplica(chunkId);
         if (replica.getState() != ReplicaState.UNSEALED) {
             unsentChanges.add(replica);
         } else if (replica.getVersion() == seal.getVersion()
@@ -204,7 +221,7 @@ final class EmulatedChunkServer {
     }
 
     private FenceResult fenceReplica(FenceReplica fence) {
-        ReplicaReport replica = inventory.describeReplica(new ChunkId(fence.getFileId(), fence.getChunkIndex()));
+        ReplicaReport replica = describeReplica(new ChunkId(fence.getFileId(), fence.getChunkIndex()));
         FenceResult.Builder result = FenceResult.newBuilder()
                 .setFileId(fence.getFileId())
                 .setChunkIndex(fence.getChunkIndex())
@@ -212,7 +229,7 @@ final class EmulatedChunkServer {
                 .setVersion(fence.getVersion());
         if (replica.getState() == ReplicaState.UNSEALED && replica.getPipelineId() == fence.getPipelineId()) {
             activeLeases.removeIf(lease -> lease.getFileId() == fence.getFileId());
-            changeReplica(replica.toBuilder().setVersion(Math.max(replica.getVersion(), fence.getVersion())));
+            changeReplica(replica.toBuilder().setVersion(Math.max(replica.getVersion(), fence.getVersion())).clearHasWriterVersion());
             result.setIsPresent(true)
                     .setIsContinuous(true)
                     .setIsVersionDurable(true)
@@ -244,7 +261,10 @@ final class EmulatedChunkServer {
     }
 
     private void changeReplica(ReplicaReport.Builder replica) {
-        unsentChanges.add(replica.build());
+        if (replica.getState() == ReplicaState.SEALED || replica.getState() == ReplicaState.REMOVED) {
+    pipelines.removeChunk(new ChunkId(replica.getFileId(), replica.getChunkIndex()));
+}
+unsentChanges.add(replica.build());
         inventory.putReplica(unsentChanges.getLast());
     }
 
@@ -264,13 +284,10 @@ final class EmulatedChunkServer {
         activeLeases.forEach(lease -> flushes.addFileIds(lease.getFileId())
                 .addEpochs(lease.getEpoch())
                 .addFlushPoints(reportedFlushPoint));
-        ServerHeartbeat heartbeat = ServerHeartbeat.newBuilder()
-                .setUsage(describeUsage())
-                .addAllActiveLeases(activeLeases)
-                .setFlushes(flushes)
-                .setSealedDigest(inventory.getSealedDigest())
-                .build();
-        connections.forEach(connection -> connection.sendHeartbeat(heartbeat));
+        ServerHeartbeat.Builder activity = ServerHeartbeat.newBuilder().addAllActiveLeases(activeLeases);
+pipelines.addActivity(activity, flushes);
+ServerHeartbeat heartbeat = activity.setUsage(describeUsage()).setFlushes(flushes).setSealedDigest(inventory.getSealedDigest()).build();
+connections.forEach(connection -> connection.sendHeartbeat(heartbeat));
     }
 
     private ServerUsage describeUsage() {
@@ -280,7 +297,7 @@ final class EmulatedChunkServer {
                 .setCapacityBytes(capacityBytes)
                 .setUsedBytes(usedBytes)
                 .setAvailableBytes(capacityBytes - usedBytes)
-                .setReplicaCount(replicaCount)
+                .setReplicaCount(replicaCount).setReceivingReplicaCount(pipelines.getReplicaCount())
                 .build();
     }
 }

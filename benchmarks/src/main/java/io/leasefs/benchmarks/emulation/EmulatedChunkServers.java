@@ -1,5 +1,6 @@
 package io.leasefs.benchmarks.emulation;
 
+import java.util.concurrent.atomic.LongAdder;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.credentials.NodeCredentials;
 import io.leasefs.protocol.runtime.EventLoop;
@@ -39,8 +40,7 @@ public final class EmulatedChunkServers implements AutoCloseable {
             for (int chunkIndex = 0; chunkIndex < SyntheticNamespace.OPEN_CHUNKS_PER_FILE; chunkIndex++) {
                 AddChunk chunk = namespace.getOpenChunk(leaseIndex, chunkIndex);
                 for (long storageId : chunk.getMemberStorageIdsList()) {
-                    servers.get(SyntheticNamespace.getServerIndex(storageId))
-                            .addOpenReplica(namespace.getOpenFileId(leaseIndex), chunk);
+                    getServer(storageId).addOpenReplica(namespace.getOpenFileId(leaseIndex), chunk);
                 }
             }
         }
@@ -82,7 +82,35 @@ public final class EmulatedChunkServers implements AutoCloseable {
                 .sum();
     }
 
-    @Override
+    /** Counts the replicas that {@link EmulatedIngestServers} have created, and that are neither sealed nor deleted. */
+public long countOpenReplicas() {
+    var count = new LongAdder();
+    runOnServers(0, servers.size(), server -> count.add(server.pipelines.getReplicaCount()));
+    return count.sum();
+}
+
+/** Counts those of them whose writer has sealed or abandoned the chunk, on running servers. */
+public long countObsoleteReplicas() {
+    return servers.stream().filter(EmulatedChunkServer::isRunning).mapToLong(server -> server.pipelines.obsoleteCount.get()).sum();
+}
+
+boolean isRunning(long storageId) { return getServer(storageId).isRunning(); }
+
+void createReplicas(EmulatedChunk chunk) {
+    for (long storageId : chunk.placement.memberIds()) {
+        EmulatedChunkServer server = getServer(storageId);
+        server.loop.execute(() -> server.createReplica(chunk));
+    }
+}
+
+/** Precedes the edit that ends the chunk. Idempotent. */
+void markObsolete(EmulatedChunk chunk) { if (chunk.isObsolete) { return; } chunk.isObsolete = true;
+    chunk.placement.memberIds().forEach(storageId -> getServer(storageId).pipelines.obsoleteCount.incrementAndGet());
+}
+
+private EmulatedChunkServer getServer(long storageId) { return servers.get(SyntheticNamespace.getServerIndex(storageId)); }
+
+@Override
     public void close() {
         stopServers(0, servers.size());
         network.close();

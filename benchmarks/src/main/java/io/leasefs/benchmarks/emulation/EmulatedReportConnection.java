@@ -81,7 +81,7 @@ final class EmulatedReportConnection implements ConnectionListener<ReportCommand
         if (!hasReceived) {
             hasReceived = true;
             sendMessage(ReportMessage.newBuilder()
-                    .setChanges(ReplicaChanges.newBuilder().addAllReplicas(server.inventory.listNonCurrentReplicas())));
+                    .setChanges(ReplicaChanges.newBuilder().addAllReplicas(server.listNonCurrentReplicas())));
         }
         if (command.hasTerm()) {
             server.runCommand(this, command);

@@ -25,9 +25,11 @@ public final class MetadataClients implements AutoCloseable {
                 .toList());
     }
 
-    public MetadataClient createClient() {
-        return new MetadataClient(
-                loops.next(), network, config.metadataAddresses(), config.token(), config.operationTimeout(), _ -> {});
+    ClientLoop selectLoop() { return loops.next(); }
+
+public MetadataClient createClient() { return createClient(selectLoop()); }
+
+MetadataClient createClient(ClientLoop loop) { return new MetadataClient(loop, network, config.metadataAddresses(), config.token(), config.operationTimeout(), _ -> {});
     }
 
     @Override

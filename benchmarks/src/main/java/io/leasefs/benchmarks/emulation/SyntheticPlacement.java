@@ -18,12 +18,15 @@ public final class SyntheticPlacement {
 
     private final int serverCount;
     private final int rackSize;
+private final int minDistance;
     private final int[] permutation;
     private final int[] inversePermutation;
 
-    SyntheticPlacement(int serverCount) {
+    /** @param hasZones whether no third of the servers may hold all replicas of a chunk */
+SyntheticPlacement(int serverCount, boolean hasZones) {
         this.serverCount = serverCount;
         rackSize = Math.clamp(serverCount / MIN_RACK_COUNT, 1, MAX_RACK_SIZE);
+minDistance = hasZones ? Math.max(rackSize, Math.ceilDiv(serverCount, 6)) : rackSize;
         permutation = IntArrays.shuffle(IntStream.range(0, serverCount).toArray(), new Random(serverCount));
         inversePermutation = new int[serverCount];
         for (int index = 0; index < serverCount; index++) {
@@ -55,8 +58,8 @@ public final class SyntheticPlacement {
     }
 
     private int getDistance(long stripeHash, int replicaIndex) {
-        int range = (serverCount - 3 * rackSize) / 2 + 1;
-        return replicaIndex * rackSize
+        int range = (serverCount - 3 * minDistance) / 2 + 1;
+        return replicaIndex * minDistance
                 + (replicaIndex > 0 ? drawNumber(stripeHash, 2, range) : 0)
                 + (replicaIndex > 1 ? drawNumber(stripeHash, 3, range) : 0);
     }

@@ -39,7 +39,7 @@ public final class BackgroundBenchmark {
     /** Runs all tasks. A deletion or a repair is watched for at most {@code timeLimit}. */
     public static BackgroundReport runBenchmark(ClusterSize size, ScaleSettings settings, Duration timeLimit)
             throws IOException, InterruptedException {
-        try (var cluster = new ScaleCluster(new SyntheticNamespace(size), settings)) {
+        try (var cluster = new ScaleCluster(new SyntheticNamespace(size), settings, 0)) {
             cluster.startServers();
             cluster.startWriters();
             int termCount = cluster.auditor.getTermCount();

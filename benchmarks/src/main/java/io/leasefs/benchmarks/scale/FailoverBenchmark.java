@@ -1,5 +1,6 @@
 package io.leasefs.benchmarks.scale;
 
+import io.leasefs.benchmarks.emulation.EmulatedIngestServers;
 import com.google.common.base.Stopwatch;
 import io.leasefs.benchmarks.emulation.ClusterSize;
 import io.leasefs.benchmarks.emulation.SyntheticNamespace;
@@ -43,33 +44,39 @@ public final class FailoverBenchmark {
         lateServerCount = Math.ceilDiv(serverCount, 100);
     }
 
-    /** Runs all steps, with edits during the two hot failovers. */
-    public static FailoverReport runBenchmark(ClusterSize size, ScaleSettings settings)
-            throws IOException, InterruptedException {
-        int leaseCount = size.leaseCount() + PROBE_LEASE_COUNT;
-        var namespace = new SyntheticNamespace(new ClusterSize(size.chunkCount(), size.chunkServerCount(), leaseCount));
-        try (var cluster = new ScaleCluster(namespace, settings)) {
+    /**
+ * Runs all steps, with edits during the two hot failovers.
+ *
+ * @param sessionCount 0 gives each lease a session of its own and no further chunks. Otherwise the leases belong to recording feeds
+ * @param pauseTime for how long all metadata servers are paused after the hot failovers, or zero
+ */
+public static FailoverReport runBenchmark(ClusterSize size, int sessionCount, Duration pauseTime, ScaleSettings settings) throws IOException, InterruptedException {
+    int feedCount = sessionCount == 0 ? 0 : size.leaseCount();
+    int leaseCount = size.leaseCount() - feedCount + PROBE_LEASE_COUNT;
+    var namespace = new SyntheticNamespace(new ClusterSize(size.chunkCount(), size.chunkServerCount(), leaseCount), sessionCount > 0);
+try (var cluster = new ScaleCluster(namespace, settings, feedCount)) {
             cluster.printProgress("Measuring the memory of a metadata server without chunks");
             MemoryUsage emptyMemory =
                     measureEmptyCluster(new ClusterSize(0, size.chunkServerCount(), leaseCount), settings);
-            return new FailoverBenchmark(cluster, settings.editsPerSecond()).runSteps(size, emptyMemory);
+            return new FailoverBenchmark(cluster, settings.editsPerSecond()).runSteps(size, sessionCount, pauseTime, emptyMemory);
         }
     }
 
     private static MemoryUsage measureEmptyCluster(ClusterSize size, ScaleSettings settings) throws IOException {
-        try (var cluster = new ScaleCluster(new SyntheticNamespace(size), settings)) {
+        try (var cluster = new ScaleCluster(new SyntheticNamespace(size), settings, 0)) {
             cluster.startWriters();
             cluster.startServers();
             return cluster.measureMemory();
         }
     }
 
-    private FailoverReport runSteps(ClusterSize size, MemoryUsage emptyMemory)
+    private FailoverReport runSteps(ClusterSize size, int sessionCount, Duration pauseTime, MemoryUsage emptyMemory)
             throws IOException, InterruptedException {
         cluster.startWriters();
         startWithLateServers();
         cluster.printProgress("Measuring memory");
         MemoryUsage memory = cluster.measureMemory();
+EmulatedIngestServers feeds = sessionCount == 0 ? null : cluster.startFeeds(sessionCount);
         ServiceTimes leaderKilled;
         ServiceTimes leaderPaused;
         try (var load = new BackgroundEdits(cluster, editsPerSecond)) {
@@ -78,7 +85,9 @@ public final class FailoverBenchmark {
             load.stopAndVerify();
         }
 
-        cluster.printProgress("Restarting all metadata servers");
+        int expectedTermCount = EXPECTED_TERM_COUNT + (pauseTime.isZero() ? 0 : pauseAllServers(pauseTime));
+
+cluster.printProgress("Restarting all metadata servers");
         LocalCluster.killNodes(cluster.processes.getMetadataServers());
         anomalies.seedAnomalies();
         var timeSinceStart = Stopwatch.createStarted();
@@ -90,12 +99,12 @@ public final class FailoverBenchmark {
         verifyRepair();
 
         failOverWithAbsentServers();
-        long lostLeaseCount = cluster.namespace.getSize().leaseCount()
-                - recoveredLeaseCount
-                - cluster.getLeaderStatus().getOpenFileCount();
-        long prematureCount = cluster.auditor.getPrematureCount();
+        if (feeds != null) { cluster.waitForFeeds(feeds); }
+long lostLeaseCount = cluster.countLostLeases(recoveredLeaseCount);
+List<String> errors = new ArrayList<>(locations.getErrors());
+errors.addAll(cluster.listViolations(lostLeaseCount));
 
-        double namespaceBytes = (double) (memory.getLiveBytes() - emptyMemory.getLiveBytes());
+double namespaceBytes = (double) (memory.getLiveBytes() - emptyMemory.getLiveBytes());
         long fileCount = cluster.namespace.getClosedFileCount();
         return new FailoverReport(
                 size.chunkCount(),
@@ -111,28 +120,27 @@ public final class FailoverBenchmark {
                 namespaceBytes / fileCount,
                 memory,
                 emptyMemory,
-                cluster.getHeapLimitBytes(),
-                prematureCount,
+                cluster.getHeapLimitBytes(), cluster.auditor.getPrematureCount(),
                 anomalies.getRepairedCount(),
                 locations.getCheckedChunkCount(),
                 locations.getMismatchCount(),
-                cluster.auditor.getTermCount() - EXPECTED_TERM_COUNT,
+                cluster.auditor.getTermCount() - expectedTermCount,
                 lostLeaseCount,
-                listErrors(prematureCount, lostLeaseCount));
-    }
+                errors); }
 
-    private List<String> listErrors(long prematureCount, long lostLeaseCount) {
-        List<String> errors = new ArrayList<>(locations.getErrors());
-        if (prematureCount != 0) {
-            errors.add(prematureCount + " deletes and copies were issued before the view was complete");
-        }
-        if (lostLeaseCount != 0) {
-            errors.add(lostLeaseCount + " leases of live writers were recovered");
-        }
-        return errors;
-    }
+/** Returns the number of elections that followed. */
+private int pauseAllServers(Duration pauseTime) throws IOException, InterruptedException {
+    cluster.printProgress("Pausing all metadata servers");
+    int termCount = cluster.auditor.getTermCount();
+    for (LocalNode node : cluster.processes.getMetadataServers()) { node.pause(); }
+    Thread.sleep(pauseTime);
+    for (LocalNode node : cluster.processes.getMetadataServers()) { node.resume(); }
+    anomalies.seedAnomalies();
+    verifyRepair();
+    return cluster.auditor.getTermCount() - termCount;
+}
 
-    private void startWithLateServers() throws IOException, InterruptedException {
+private void startWithLateServers() throws IOException, InterruptedException {
         cluster.printProgress("Starting with %d late chunk servers".formatted(lateServerCount));
         anomalies.seedAnomalies();
         cluster.chunkServers.startServers(lateServerCount, serverCount);
@@ -147,23 +155,11 @@ public final class FailoverBenchmark {
         Thread.sleep(OBSERVATION_TIME);
         LocalNode leader = cluster.processes.waitForLeader();
         cluster.printProgress((isPause ? "Pausing " : "Killing ") + leader);
-        var timeSinceFault = Stopwatch.createStarted();
-        if (isPause) {
-            leader.pause();
-        } else {
-            // LocalNode.kill returns only when the kernel has freed the whole heap.
-            ProcessHandle.of(leader.findPid().orElseThrow()).orElseThrow().destroyForcibly();
-        }
-        var probe = new ServiceProbe(cluster, locations, timeSinceFault, ++recoveredLeaseCount);
-        anomalies.seedAnomalies();
-        ServiceTimes times = probe.waitForService();
-        if (isPause) {
-            leader.resume();
-        } else {
-            leader.kill();
-            cluster.processes.startNode(leader);
-        }
-        verifyRepair();
+        ServiceProbe probe = ServiceProbe.failLeader(cluster, locations, leader, isPause, ++recoveredLeaseCount);
+anomalies.seedAnomalies();
+ServiceTimes times = probe.waitForService();
+cluster.restoreNode(leader, isPause);
+verifyRepair();
         return times;
     }
 

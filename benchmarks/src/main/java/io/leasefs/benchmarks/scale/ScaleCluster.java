@@ -1,5 +1,7 @@
 package io.leasefs.benchmarks.scale;
 
+import io.leasefs.benchmarks.emulation.EmulatedIngestServers;
+import java.util.ArrayList;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
@@ -44,6 +46,7 @@ final class ScaleCluster implements Closeable {
     private static final long BASE_HEAP_BYTES = 512 << 20;
     private static final long HEAP_BYTES_PER_CHUNK = 36;
     private static final long HEAP_BYTES_PER_CONNECTION = 64 << 10;
+private static final long HEAP_BYTES_PER_FEED = 20 << 10;
 
     final SyntheticNamespace namespace;
     final LocalCluster processes;
@@ -53,6 +56,7 @@ final class ScaleCluster implements Closeable {
     final MetadataClient client;
     private final Closer resources = Closer.create();
     private final Duration timeout;
+private final int feedCount;
     private final Stopwatch runTime = Stopwatch.createStarted();
 
     /** A condition that is polled. */
@@ -60,10 +64,14 @@ final class ScaleCluster implements Closeable {
         boolean isMet() throws IOException;
     }
 
-    /** Generates the stored state in a temporary directory, and starts nothing. */
-    ScaleCluster(SyntheticNamespace namespace, ScaleSettings settings) throws IOException {
+    /**
+ * Generates the stored state in a temporary directory, and starts nothing.
+ *
+ * @param feedCount the feeds that {@link #startFeeds} adds to the leases of {@code namespace}
+ */
+ScaleCluster(SyntheticNamespace namespace, ScaleSettings settings, int feedCount) throws IOException { this.feedCount = feedCount;
         this.namespace = namespace;
-        timeout = Duration.ofMinutes(2).plusSeconds(namespace.getSize().chunkCount() / 1_000_000);
+        timeout = Duration.ofMinutes(2).plusSeconds(namespace.getSize().chunkCount() / 1_000_000 + feedCount / 1000);
         checkMemory();
         try {
             processes = LocalCluster.createTemporary(settings.temporaryDirectory(), settings.cluster());
@@ -94,7 +102,7 @@ final class ScaleCluster implements Closeable {
     long getHeapLimitBytes() {
         ClusterSize size = namespace.getSize();
         return BASE_HEAP_BYTES
-                + HEAP_BYTES_PER_CHUNK * size.chunkCount()
+                + HEAP_BYTES_PER_CHUNK * size.chunkCount() + HEAP_BYTES_PER_FEED * feedCount
                 + HEAP_BYTES_PER_CONNECTION * (size.chunkServerCount() + size.leaseCount());
     }
 
@@ -118,7 +126,51 @@ final class ScaleCluster implements Closeable {
         }
     }
 
-    /** Returns a builder for a {@code leasefs} command that is a client of this cluster. */
+    /** Starts the feeds in {@code sessionCount} sessions, and waits until each has its reserves. */
+EmulatedIngestServers startFeeds(int sessionCount) throws IOException {
+    printProgress("Starting %d feeds in %d sessions".formatted(feedCount, sessionCount));
+    var feeds = new EmulatedIngestServers(clientConfig, chunkServers, feedCount, sessionCount);
+    resources.register(feeds::close);
+    feeds.startFeeds();
+    waitForFeeds(feeds);
+    printProgress("The feeds have %d open replicas".formatted(chunkServers.countOpenReplicas()));
+    return feeds;
+}
+
+/** Waits until the feeds have taken all steps of their last event, and no more replicas await a seal or a delete than under their steady load. */
+void waitForFeeds(EmulatedIngestServers feeds) throws IOException {
+    waitUntil(feeds.getProgress()::isComplete, "feeds have not finished their steps");
+    waitUntil(() -> chunkServers.countObsoleteReplicas() <= feedCount / 20, "replicas of sealed chunks are neither sealed nor deleted");
+}
+
+/** Undoes {@link ServiceProbe#failLeader}. */
+void restoreNode(LocalNode node, boolean isPaused) throws IOException {
+    if (isPaused) {
+        node.resume();
+    } else {
+        node.kill();
+        processes.startNode(node);
+    }
+}
+
+/** Requires that only the writers and feeds have open files. The benchmark has revoked {@code recoveredLeaseCount} leases. */
+long countLostLeases(int recoveredLeaseCount) throws IOException {
+    ClusterStatus status = getLeaderStatus();
+    return namespace.getSize().leaseCount() + feedCount - recoveredLeaseCount - status.getOpenFileCount() + status.getStorage().getRecoveringFileCount();
+}
+
+List<String> listViolations(long lostLeaseCount) {
+    List<String> errors = new ArrayList<>();
+    if (auditor.getPrematureCount() != 0) {
+        errors.add(auditor.getPrematureCount() + " deletes and copies were issued before the view was complete");
+    }
+    if (lostLeaseCount != 0) {
+        errors.add(lostLeaseCount + " leases of live writers were recovered");
+    }
+    return errors;
+}
+
+/** Returns a builder for a {@code leasefs} command that is a client of this cluster. */
     ProcessBuilder createCommand(String... arguments) {
         ProcessBuilder builder = Launcher.createProcessBuilder(
                 "--config", processes.getClientConfigFile().toString());

@@ -1,0 +1,349 @@
+package io.leasefs.benchmarks.emulation;
+
+import io.leasefs.client.metadata.Session;
+import io.leasefs.client.write.ChunkPlacement;
+import io.leasefs.client.write.ReservePlanner;
+import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.wire.AddChunks;
+import io.leasefs.protocol.wire.AllocatePipeline;
+import io.leasefs.protocol.wire.CaptureRun;
+import io.leasefs.protocol.wire.EditRequest;
+import io.leasefs.protocol.wire.FileLease;
+import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.protocol.wire.Pipeline;
+import io.leasefs.protocol.wire.SealChunks;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The metadata calls of one open file, as a writer makes them. The writer's own {@link ReservePlanner} decides which chunks
+ * to create. Confined to the loop of its ingest server.
+ */
+final class EmulatedStream {
+    /** A feed of 4 Mbit/s flushes this many bytes once per second. */
+    static final long FLUSH_BYTES = 500_000;
+
+    /** The time in which three servers create their replicas. */
+    private static final long CREATION_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+    private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** A writer asks its planner at every flush. That would take the generator half a core per 100,000 feeds. */
+    private static final long PLANNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    final String path;
+    final FileLease lease;
+
+    private final EmulatedIngestServer server;
+    private final EventLoop loop;
+    private final Session session;
+    private final ReservePlanner planner;
+    private final Consumer<EmulatedStream> changeListener;
+    private final long startMillis;
+
+    /** In index order: the logged chunks, then the created ones, and then those that are being created. */
+    private final List<EmulatedChunk> chunks = new ArrayList<>();
+
+    private int loggedChunkLimit;
+    private int createdChunkLimit;
+    private int nextChunkIndex;
+    private @Nullable EmulatedChunk activeChunk;
+
+    /** The first chunk may be shorter, which spreads the chunk switches of feeds that start together. */
+    private long nextCapacityBytes;
+
+    private long limitOffset;
+    private long writtenLength;
+    private long flushedLength;
+    private long planningNanos;
+    private long retryNanos = Long.MIN_VALUE;
+    private boolean hasAllReserves;
+    private boolean isAllocating;
+    private boolean isLogging;
+    private boolean isSealing;
+    private boolean isStopped;
+    private @Nullable Runnable closeListener;
+
+    EmulatedStream(
+            EmulatedIngestServer server,
+            Session session,
+            FileLease lease,
+            String path,
+            long firstCapacityBytes,
+            Consumer<EmulatedStream> changeListener) {
+        this.server = server;
+        this.loop = server.loop;
+        this.session = session;
+        this.lease = lease;
+        this.path = path;
+        this.changeListener = changeListener;
+        planner = new ReservePlanner(session.getChunkSizeBytes(), loop.getRandom());
+        nextCapacityBytes = Math.min(firstCapacityBytes, session.getChunkSizeBytes());
+        startMillis = loop.getWallClockMillis();
+    }
+
+    long getFlushedLength() {
+        return flushedLength;
+    }
+
+    boolean isFlushPending() {
+        return flushedLength < writtenLength;
+    }
+
+    /** Returns whether the planner asks for no further regular reserve, and no edit is due. */
+    boolean isSettled() {
+        return hasAllReserves
+                && !isFlushPending()
+                && loggedChunkLimit == nextChunkIndex
+                && chunks.stream().noneMatch(chunk -> chunk.isRetired);
+    }
+
+    void writeFlush() {
+        writtenLength += FLUSH_BYTES;
+        if (activeChunk != null && writtenLength <= limitOffset && loop.getNanoTime() < planningNanos) {
+            commitFlush(activeChunk);
+        } else {
+            advanceStream();
+        }
+    }
+
+    /** Retires the logged chunks that have a stopped member, and returns whether there was one. */
+    boolean retireBrokenChunks() {
+        boolean hasBrokenChunk = false;
+        for (EmulatedChunk chunk : chunks) {
+            if (!chunk.isRetired && server.suspectStoppedMembers(chunk.placement)) {
+                chunk.isRetired = true;
+                hasBrokenChunk = true;
+                planner.recordLoss(loop.getNanoTime());
+            }
+        }
+        planningNanos = hasBrokenChunk ? Long.MIN_VALUE : planningNanos;
+        return hasBrokenChunk;
+    }
+
+    /** Closes the file once the edits in flight have ended, and then runs {@code listener}. */
+    void closeFile(Runnable listener) {
+        closeListener = listener;
+        advanceStream();
+    }
+
+    /** Ends all flushes and calls, as a crash does. */
+    void stopStream() {
+        isStopped = true;
+        chunks.forEach(chunk -> chunk.isRetired = true);
+        chunks.forEach(server.chunkServers::markObsolete);
+    }
+
+    private void advanceStream() {
+        if (isStopped) {
+            return;
+        }
+        long nowNanos = loop.getNanoTime();
+        planningNanos = nowNanos + PLANNING_INTERVAL_NANOS;
+        switchChunk();
+        if (closeListener != null && !isFlushPending()) {
+            sendClose(closeListener);
+            return;
+        }
+        if (planner.isPaused(nowNanos)) {
+            planningNanos = nowNanos;
+        } else {
+            sealChunks();
+        }
+        logChunks();
+        if (!isAllocating && nowNanos >= retryNanos) {
+            planChunk(nowNanos);
+        }
+        changeListener.accept(this);
+    }
+
+    private void switchChunk() {
+        if (activeChunk != null && (activeChunk.isRetired || writtenLength > limitOffset)) {
+            activeChunk.isRetired = true;
+            activeChunk = null;
+        }
+        if (activeChunk == null && isFlushPending()) {
+            List<EmulatedChunk> reserves = chunks.stream()
+                    .filter(chunk -> !chunk.isRetired && chunk.id.chunkIndex() < loggedChunkLimit)
+                    .toList();
+            if (reserves.isEmpty()) {
+                return;
+            }
+            EmulatedChunk nextChunk = reserves.stream()
+                    .filter(chunk -> !chunk.placement.isStandby())
+                    .findFirst()
+                    .orElse(reserves.getFirst());
+            chunks.subList(0, chunks.indexOf(nextChunk)).forEach(chunk -> chunk.isRetired = true);
+            if (nextChunk.placement.isStandby()) {
+                planner.recordZoneLoss(loop.getNanoTime());
+            }
+            nextChunk.startOffset = flushedLength;
+            limitOffset = Math.max(writtenLength, flushedLength + nextCapacityBytes);
+            nextCapacityBytes = session.getChunkSizeBytes();
+            activeChunk = nextChunk;
+        }
+        if (activeChunk != null && isFlushPending()) {
+            commitFlush(activeChunk);
+        }
+    }
+
+    private void commitFlush(EmulatedChunk chunk) {
+        flushedLength = writtenLength;
+        chunk.endOffset = flushedLength;
+        planner.recordFlush(loop.getNanoTime(), flushedLength);
+    }
+
+    private void planChunk(long nowNanos) {
+        var state = new ReservePlanner.State(
+                chunks.stream()
+                        .filter(chunk -> !chunk.isRetired)
+                        .map(chunk -> new ReservePlanner.Chunk(chunk.placement, !chunk.equals(activeChunk)))
+                        .toList(),
+                chunks.size(),
+                server.getSuspectIds(),
+                writtenLength - (activeChunk == null ? flushedLength : limitOffset),
+                flushedLength > 0,
+                false,
+                isFlushPending() && chunks.stream().allMatch(chunk -> chunk.isRetired));
+        ReservePlanner.Decision decision = planner.decideCreation(state, nowNanos);
+        planningNanos = Math.min(planningNanos, decision.recheckNanos());
+        hasAllReserves = decision.action() == ReservePlanner.Action.NONE && !planner.isPaused(nowNanos);
+        if (decision.action() == ReservePlanner.Action.NONE) {
+            return;
+        }
+        isAllocating = true;
+        server.client
+                .callLeader(MetadataRequest.newBuilder().setAllocate(createAllocation(state, decision.omittedZone())))
+                .whenComplete((response, error) -> {
+                    isAllocating = false;
+                    if (error != null || !createChunk(response.getPipeline(), state, decision)) {
+                        retryNanos = loop.getNanoTime() + RETRY_NANOS;
+                        loop.schedule(RETRY_NANOS, this::advanceStream);
+                    }
+                    advanceStream();
+                });
+    }
+
+    private AllocatePipeline.Builder createAllocation(ReservePlanner.State state, String omittedZone) {
+        Set<Long> suspectIds = state.suspectIds();
+        AllocatePipeline.Builder request = AllocatePipeline.newBuilder()
+                .setLease(lease)
+                .setOmittedZone(omittedZone)
+                .addAllSuspectStorageIds(suspectIds)
+                .addAllSilentStorageIds(state.isUrgent() ? suspectIds : Set.of());
+        for (ReservePlanner.Chunk chunk : state.chunks()) {
+            if (!chunk.isReserved() || !chunk.placement().isStandby()) {
+                Pipeline.Builder pipeline = request.addOpenPipelinesBuilder();
+                chunk.placement()
+                        .memberIds()
+                        .forEach(storageId -> pipeline.addMembersBuilder().setStorageId(storageId));
+            }
+        }
+        return request;
+    }
+
+    /** Returns false if the planner refuses the pipeline, or if a member is stopped. */
+    private boolean createChunk(Pipeline pipeline, ReservePlanner.State state, ReservePlanner.Decision decision) {
+        ChunkPlacement placement =
+                ChunkPlacement.fromPipeline(pipeline, !decision.omittedZone().isEmpty());
+        boolean isAccepted = switch (decision.action()) {
+            case SEEK_ALTERNATIVE -> planner.isImprovement(state, placement, loop.getNanoTime());
+            case SEEK_STANDBY -> planner.isStandby(state, placement, decision.omittedZone(), loop.getNanoTime());
+            case CREATE, NONE -> true;
+        };
+        if (isStopped || !isAccepted || server.suspectStoppedMembers(placement)) {
+            return false;
+        }
+        var chunk = new EmulatedChunk(lease, nextChunkIndex++, loop.getRandom().nextLong() | 1, placement);
+        chunks.add(chunk);
+        server.chunkServers.createReplicas(chunk);
+        loop.schedule(CREATION_NANOS, () -> {
+            createdChunkLimit++;
+            advanceStream();
+        });
+        return true;
+    }
+
+    private void logChunks() {
+        int chunkLimit = createdChunkLimit;
+        if (isLogging || loggedChunkLimit == chunkLimit) {
+            return;
+        }
+        AddChunks.Builder edit = AddChunks.newBuilder().setLease(lease);
+        for (EmulatedChunk chunk : chunks) {
+            if (chunk.id.chunkIndex() >= loggedChunkLimit && chunk.id.chunkIndex() < chunkLimit) {
+                edit.addChunksBuilder()
+                        .setChunkIndex(chunk.id.chunkIndex())
+                        .setPipelineId(chunk.pipelineId)
+                        .addAllMemberStorageIds(chunk.placement.memberIds());
+            }
+        }
+        isLogging = true;
+        applyEdit(EditRequest.newBuilder().setAddChunks(edit), () -> {
+            isLogging = false;
+            loggedChunkLimit = chunkLimit;
+        });
+    }
+
+    /** A chunk with bytes is sealed only once the bytes that follow it are flushed. */
+    private void sealChunks() {
+        if (isSealing || isFlushPending()) {
+            return;
+        }
+        List<EmulatedChunk> retiredChunks = chunks.stream()
+                .filter(chunk -> chunk.isRetired && chunk.id.chunkIndex() < loggedChunkLimit)
+                .toList();
+        if (!retiredChunks.isEmpty()) {
+            isSealing = true;
+            retiredChunks.forEach(server.chunkServers::markObsolete);
+            applyEdit(EditRequest.newBuilder().setSealChunks(createSeals(retiredChunks)), () -> {
+                isSealing = false;
+                chunks.removeAll(retiredChunks);
+            });
+        }
+    }
+
+    private void sendClose(Runnable listener) {
+        if (!isSealing) {
+            stopStream();
+            List<EmulatedChunk> writtenChunks =
+                    chunks.stream().filter(chunk -> chunk.endOffset > 0).toList();
+            applyEdit(EditRequest.newBuilder().setClose(createSeals(writtenChunks)), () -> {
+                session.removeWriter();
+                listener.run();
+            });
+        }
+    }
+
+    private SealChunks.Builder createSeals(List<EmulatedChunk> sealedChunks) {
+        SealChunks.Builder edit = SealChunks.newBuilder()
+                .setLease(lease)
+                .setFlushPoint(flushedLength)
+                .addCaptureRuns(CaptureRun.newBuilder()
+                        .setEndOffset(flushedLength)
+                        .setStartMillis(startMillis)
+                        .setEndMillis(Math.max(startMillis, loop.getWallClockMillis())));
+        for (EmulatedChunk chunk : sealedChunks) {
+            edit.addSealsBuilder()
+                    .setChunkIndex(chunk.id.chunkIndex())
+                    .setStartOffset(chunk.startOffset)
+                    .setEndOffset(chunk.endOffset);
+        }
+        return edit;
+    }
+
+    private void applyEdit(EditRequest.Builder edit, Runnable successHandler) {
+        server.client.applyLeaseEdit(session, edit, false).whenComplete((_, error) -> {
+            if (error == null) {
+                successHandler.run();
+                advanceStream();
+            } else if (!isStopped || edit.hasClose()) {
+                server.progress.recordError(path, error);
+            }
+        });
+    }
+}
