@@ -264,7 +264,8 @@ boolean isRunning() {
         if (replica.getState() == ReplicaState.SEALED || replica.getState() == ReplicaState.REMOVED) {
     pipelines.removeChunk(new ChunkId(replica.getFileId(), replica.getChunkIndex()));
 }
-unsentChanges.add(replica.build());
+// A real server states in each change that it has no duplicates.
+unsentChanges.add(replica.setDuplicates(ReplicaChanges.getDefaultInstance()).build());
         inventory.putReplica(unsentChanges.getLast());
     }
 

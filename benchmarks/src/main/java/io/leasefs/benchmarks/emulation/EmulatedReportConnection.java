@@ -1,5 +1,8 @@
 package io.leasefs.benchmarks.emulation;
 
+import io.leasefs.protocol.wire.ReplicaReport;
+import com.google.common.collect.Lists;
+import java.util.List;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;
@@ -16,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** An emulated chunk server's report stream to one metadata server, with a real server's timeouts. Confined to its loop. */
 final class EmulatedReportConnection implements ConnectionListener<ReportCommand> {
     private static final int MAX_UNANSWERED_HEARTBEAT_COUNT = 120;
+private static final int MAX_REPLICAS_PER_MESSAGE = 512;
     private static final long MAX_RECONNECT_DELAY_NANOS = 1_000_000_000;
 
     private final EmulatedChunkServer server;
@@ -80,9 +84,9 @@ final class EmulatedReportConnection implements ConnectionListener<ReportCommand
         unansweredHeartbeatCount = 0;
         if (!hasReceived) {
             hasReceived = true;
-            sendMessage(ReportMessage.newBuilder()
-                    .setChanges(ReplicaChanges.newBuilder().addAllReplicas(server.listNonCurrentReplicas())));
-        }
+            for (List<ReplicaReport> replicas : Lists.partition(server.listNonCurrentReplicas(), MAX_REPLICAS_PER_MESSAGE)) {
+sendMessage(ReportMessage.newBuilder().setChanges(ReplicaChanges.newBuilder().addAllReplicas(replicas))); }
+}
         if (command.hasTerm()) {
             server.runCommand(this, command);
         }
