@@ -1,5 +1,6 @@
 package io.leasefs.metadata;
 
+import io.leasefs.metadata.rpc.RequestScheduler;
 import com.google.protobuf.ByteString;
 import io.leasefs.metadata.access.AccessFilter;
 import io.leasefs.metadata.access.TokenConnectionLimit;
@@ -127,7 +128,7 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
 
     /** Accepts clients and chunk servers. Must be called on the loop. */
     public void start() {
-        var membershipAnnouncer = new MembershipAnnouncer(loop, editLog);
+        var membershipAnnouncer = new MembershipAnnouncer(loop, editLog); var scheduler = new RequestScheduler(loop);
         network.listen(
                 Protocols.METADATA,
                 () -> loop,
@@ -137,8 +138,7 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
                                 connection,
                                 editLog,
                                 refusedConnections,
-                                membershipAnnouncer,
-                                upgradeFinalizer.trackConnection(connection),
+                                membershipAnnouncer, scheduler, upgradeFinalizer.trackConnection(connection),
                                 (request, callback) -> accessFilter.handleRequest(connection, request, callback))));
         network.listen(Protocols.REPORT, () -> loop, reportAcceptor::acceptConnection);
     }

@@ -1,5 +1,7 @@
 package io.leasefs.protocol;
 
+import com.google.common.collect.Interners;
+import com.google.common.collect.Interner;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableList;
 import java.util.List;
@@ -12,11 +14,15 @@ import org.jspecify.annotations.Nullable;
 public final class FailureDomain {
     public static final FailureDomain ROOT = new FailureDomain(ImmutableList.of());
 
-    private static final Splitter LEVEL_SPLITTER = Splitter.on('/').omitEmptyStrings();
+    /** Placement compares dozens of domains per chunk. With one object per domain and level, they all stay in the processor's cache. */
+private static final Interner<FailureDomain> DOMAINS = Interners.newWeakInterner();
+
+private static final Interner<String> LEVELS = Interners.newWeakInterner();
+private static final Splitter LEVEL_SPLITTER = Splitter.on('/').omitEmptyStrings();
 
     private final ImmutableList<String> levels;
 
-    /** Placement compares dozens of domains per chunk, and nearly all differ. */
+    
     private final int hashCode;
 
     private FailureDomain(ImmutableList<String> levels) {
@@ -26,7 +32,7 @@ public final class FailureDomain {
 
     /** Accepts any text. Empty levels are ignored, so {@code /a//b/} equals {@code a/b}. */
     public static FailureDomain parse(String path) {
-        return new FailureDomain(ImmutableList.copyOf(LEVEL_SPLITTER.split(path)));
+        return DOMAINS.intern(new FailureDomain(LEVEL_SPLITTER.splitToStream(path).map(LEVELS::intern).collect(ImmutableList.toImmutableList())));
     }
 
     /** Returns whether {@code outerPath} has at least one level, and contains {@code innerPath}. */

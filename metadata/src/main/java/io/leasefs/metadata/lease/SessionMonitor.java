@@ -43,7 +43,11 @@ public final class SessionMonitor {
     /** The sessions of earlier terms that have sent no request in this one, whether or not a chunk server has renewed them. */
     private final LongOpenHashSet searchingSessionIds;
 
-    private long expiryStartNanos;
+    /** The sessions that were renewed at the clock reading {@code renewalTickNanos}. */
+private LongOpenHashSet renewedSessionIds = new LongOpenHashSet();
+
+private long renewalTickNanos;
+private long expiryStartNanos;
 
     public SessionMonitor(SessionTable sessions, LeaseClock clock, EditBatcher editBatcher, Duration leaseTimeout) {
         this.sessions = sessions;
@@ -52,7 +56,7 @@ public final class SessionMonitor {
         this.timeoutNanos = leaseTimeout.toNanos();
         renewAllSessions();
         deadlinesByTimeout.values().forEach(deadlines -> absentSessionIds.addAll(deadlines.keySet()));
-        searchingSessionIds = absentSessionIds.clone();
+        searchingSessionIds = absentSessionIds.clone(); renewedSessionIds.clear();
     }
 
     /** Renews a session whose own client has reached this leader. */
@@ -61,7 +65,14 @@ public final class SessionMonitor {
         renewSession(sessionId);
     }
 
-    public boolean isSearchingForLeader(long sessionId) {
+    /** Returns whether {@link #renewSession} has run for this session since the clock last advanced. */
+public boolean isRenewedInTick(long sessionId) {
+    return renewalTickNanos == clock.getNanos() && renewedSessionIds.contains(sessionId);
+}
+
+public boolean hasSearchingSession() { return !searchingSessionIds.isEmpty(); }
+
+public boolean isSearchingForLeader(long sessionId) {
         return searchingSessionIds.contains(sessionId);
     }
 
@@ -73,7 +84,9 @@ public final class SessionMonitor {
         if (!sessions.hasSession(sessionId)) {
             return;
         }
-        long sessionTimeoutNanos =
+        if (renewalTickNanos != clock.getNanos()) { renewalTickNanos = clock.getNanos(); renewedSessionIds = new LongOpenHashSet(); }
+renewedSessionIds.add(sessionId);
+long sessionTimeoutNanos =
                 Math.max(timeoutNanos, MILLISECONDS.toNanos(sessions.getLeaseTimeoutMillis(sessionId)));
         Long2LongLinkedOpenHashMap deadlinesBySessionId =
                 deadlinesByTimeout.computeIfAbsent(sessionTimeoutNanos, _ -> new Long2LongLinkedOpenHashMap());
@@ -110,7 +123,7 @@ public final class SessionMonitor {
                 && !deadlinesBySessionId.isEmpty()
                 && deadlinesBySessionId.get(deadlinesBySessionId.firstLongKey()) <= clock.getNanos()) {
             long sessionId = deadlinesBySessionId.firstLongKey();
-            deadlinesBySessionId.removeFirstLong();
+            deadlinesBySessionId.removeFirstLong(); searchingSessionIds.remove(sessionId);
             if (sessions.hasSession(sessionId)) {
                 expiredCount++;
                 editBatcher.proposeEdit(

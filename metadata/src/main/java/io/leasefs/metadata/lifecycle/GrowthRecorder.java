@@ -1,5 +1,8 @@
 package io.leasefs.metadata.lifecycle;
 
+import io.leasefs.protocol.wire.MetadataResponse;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import io.leasefs.metadata.work.PacedWork;
 import static java.util.Objects.requireNonNull;
 
 import io.leasefs.metadata.log.EditBatcher;
@@ -17,64 +20,86 @@ import java.util.concurrent.TimeUnit;
 public final class GrowthRecorder {
     private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    /** Bounds the size of an edit. The remaining files follow in the next one, without the interval. */
-    private static final int MAX_CHANGE_COUNT = 10_000;
+    /** Bounds the time to apply an edit. The scan continues once that edit is applied. */
+private static final int MAX_CHANGE_COUNT = 1000;
 
-    private final EventLoop loop;
+private final EventLoop loop;
     private final MetadataState state;
     private final FlushTracker flushes;
     private final EditBatcher editBatcher;
-    private long nextScanNanoTime;
+    private final PacedWork fileVisits;
+private RecordGrowth.Builder changes = RecordGrowth.newBuilder();
+private long[] fileIds = LongArrays.EMPTY_ARRAY;
+private int visitedCount;
+private boolean hasGrowth;
+private long scanStartNanoTime;
+private long nextScanNanoTime;
 
     /** The log has every flush that was reported before this time. */
     private long loggedNanoTime;
 
     private boolean hasLogged;
-    private boolean isEditInFlight;
+    private boolean isScanning;
 
     public GrowthRecorder(EventLoop loop, MetadataState state, FlushTracker flushes, EditBatcher editBatcher) {
         this.loop = loop;
         this.state = state;
         this.flushes = flushes;
-        this.editBatcher = editBatcher;
+        this.editBatcher = editBatcher; fileVisits = new PacedWork(loop, this::visitFiles);
         nextScanNanoTime = loop.getNanoTime() + INTERVAL_NANOS;
     }
 
     public void runPeriodicWork() {
         long nanoTime = loop.getNanoTime();
-        if (isEditInFlight || nanoTime - nextScanNanoTime < 0 || state.getLogFormatVersion() < LogFormat.VERSION_8) {
+        if (isScanning || nanoTime - nextScanNanoTime < 0 || state.getLogFormatVersion() < LogFormat.VERSION_8) {
             return;
         }
-        RecordGrowth.Builder growth = RecordGrowth.newBuilder();
-        boolean hasGrowth = false;
-        int changeCount = 0;
-        for (long fileId : state.getOpenFiles().listAllFileIds()) {
-            boolean hasGrown = hasGrown(fileId, nanoTime);
-            hasGrowth |= hasGrown;
-            if (hasGrown != state.getGrowingFiles().isGrowing(fileId) && ++changeCount <= MAX_CHANGE_COUNT) {
-                if (hasGrown) {
-                    growth.addStartedFileIds(fileId);
-                } else {
-                    growth.addStoppedFileIds(fileId);
-                }
-            }
-        }
-        boolean isComplete = changeCount <= MAX_CHANGE_COUNT;
-        nextScanNanoTime = isComplete ? nanoTime + INTERVAL_NANOS : nanoTime;
-        if (hasGrowth || changeCount > 0) {
-            isEditInFlight = true;
-            editBatcher.proposeEdit(Edit.newBuilder().setRecordGrowth(growth).build(), response -> {
-                isEditInFlight = false;
-                if (isComplete && !response.hasFailure()) {
-                    loggedNanoTime = nanoTime;
-                    hasLogged = true;
-                }
-            });
+        isScanning = true;
+scanStartNanoTime = nanoTime;
+nextScanNanoTime = nanoTime + INTERVAL_NANOS;
+fileIds = state.getOpenFiles().listAllFileIds();
+visitedCount = 0;
+hasGrowth = false;
+fileVisits.handleItems(Integer.MAX_VALUE);
+}
+
+public void close() { fileVisits.cancelItems(); }
+
+/** Returns false once it has proposed an edit or ended the scan. */
+private boolean visitFiles(int fileCount) {
+    for (int count = 0; count < fileCount && visitedCount < fileIds.length; count++) {
+        long fileId = fileIds[visitedCount++];
+        boolean hasGrown = hasGrown(fileId);
+        hasGrowth |= hasGrown;
+        if (hasGrown && !state.getGrowingFiles().isGrowing(fileId)) {
+            changes.addStartedFileIds(fileId);
+        } else if (!hasGrown && state.getGrowingFiles().isGrowing(fileId)) {
+            changes.addStoppedFileIds(fileId);
         }
     }
+    int changeCount = changes.getStartedFileIdsCount() + changes.getStoppedFileIdsCount();
+    if (visitedCount < fileIds.length && changeCount < MAX_CHANGE_COUNT) { return true; }
+    if (hasGrowth || changeCount > 0) {
+        editBatcher.proposeEdit(Edit.newBuilder().setRecordGrowth(changes).build(), this::continueScan);
+        changes = RecordGrowth.newBuilder();
+    } else { isScanning = false; }
+    return false;
+}
 
-    /** A new leader does not know which flushes its predecessor has logged, and so compares their times with the file's. */
-    private boolean hasGrown(long fileId, long nanoTime) {
+private void continueScan(MetadataResponse response) {
+    if (response.hasFailure()) {
+        isScanning = false;
+    } else if (visitedCount < fileIds.length) {
+        fileVisits.handleItems(Integer.MAX_VALUE);
+    } else {
+        isScanning = false;
+        loggedNanoTime = scanStartNanoTime;
+        hasLogged = true;
+    }
+}
+
+/** A new leader does not know which flushes its predecessor has logged, and so compares their times with the file's. */
+    private boolean hasGrown(long fileId) {
         History history = flushes.findHistory(fileId);
         if (history == null || history.isLowerBound()) {
             return false;
@@ -83,7 +108,7 @@ public final class GrowthRecorder {
         if (hasLogged) {
             return flushNanoTime - loggedNanoTime >= 0;
         }
-        long flushTimeMillis = loop.getWallClockMillis() - TimeUnit.NANOSECONDS.toMillis(nanoTime - flushNanoTime);
+        long flushTimeMillis = loop.getWallClockMillis() - TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - flushNanoTime);
         return flushTimeMillis
                 > state.getGrowingFiles()
                         .getModificationTimeMillis(

@@ -20,7 +20,7 @@ final class TrackedChunkScan {
 
     private TrackedChunkScan(LeaderScope scope) {
         this.scope = scope;
-        chunkIds = scope.replicas().listTrackedChunks().iterator();
+        chunkIds = scope.replicas().iterateTrackedChunks(_ -> true);
     }
 
     static TrackedChunkScan startScan(LeaderScope scope) {

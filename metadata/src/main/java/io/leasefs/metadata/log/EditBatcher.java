@@ -31,8 +31,12 @@ public final class EditBatcher {
     private static final int MAX_UNPACED_ENTRIES = 2;
 
     private static final long ENTRY_INTERVAL_NANOS = 1_000_000;
-    private static final int MAX_ENTRY_BYTES = 256 << 10;
-    private static final int MAX_QUEUED_BYTES = 16 << 20;
+    
+/** The entries in flight are applied before any later edit, so they hold only about 3,000 edits. */
+private static final int MAX_ENTRY_BYTES = 32 << 10;
+
+    /** Beyond it, each session may queue one edit, up to twice this size. */
+private static final int MAX_QUEUED_BYTES = 16 << 20;
 
     /** Charged per edit beside its size, so that the byte limits bound the number of edits too. */
     private static final int EDIT_OVERHEAD_BYTES = 64;
@@ -53,7 +57,7 @@ public final class EditBatcher {
     private final long term;
     private final LongSupplier expiryClock;
     private final IntSupplier stateFormatVersion;
-    private final ArrayDeque<Proposal> queue = new ArrayDeque<>();
+    private final ProposalQueue<Proposal> queue = new ProposalQueue<>();
     private final TreeMap<Long, List<Proposal>> entriesInFlight = new TreeMap<>();
     private final TreeMap<Long, Long> timesInFlight = new TreeMap<>();
     private int queuedBytes;
@@ -84,7 +88,9 @@ public final class EditBatcher {
 
     /** Calls back exactly once, never inline. After NOT_LEADER or UNAVAILABLE the edit may still commit. */
     public void proposeEdit(Edit edit, Consumer<MetadataResponse> callback) {
-        if (isClosed || queuedBytes > MAX_QUEUED_BYTES) {
+        // The end of a session follows its queued edits.
+long sessionId = edit.hasEndSessionId() ? edit.getEndSessionId() : edit.getClientEdit().getSessionId();
+if (isClosed || queuedBytes > 2 * MAX_QUEUED_BYTES || (queuedBytes > MAX_QUEUED_BYTES && queue.hasProposals(sessionId))) {
             MetadataResponse response = isClosed ? Responses.NOT_LEADER : Responses.OVERLOADED;
             loop.execute(() -> callback.accept(response));
             return;
@@ -96,14 +102,17 @@ public final class EditBatcher {
             return;
         }
         var proposal = new Proposal(edit, callback);
-        queue.add(proposal);
+        queue.addProposal(sessionId, proposal);
         queuedBytes += proposal.getChargedBytes();
         scheduleAppend();
     }
 
-    /** Returns whether an attempt of {@code request} is queued or in flight. It searches all waiting edits. */
+    /** Returns whether more edits wait than the next entry can take. */
+public boolean hasBacklog() { return queuedBytes > MAX_ENTRY_BYTES; }
+
+/** Returns whether an attempt of {@code request} is queued or in flight. It searches all waiting edits. */
     public boolean isPending(EditRequest request) {
-        return Stream.concat(queue.stream(), entriesInFlight.values().stream().flatMap(List::stream))
+        return Stream.concat(queue.streamProposals(), entriesInFlight.values().stream().flatMap(List::stream))
                 .map(proposal -> proposal.edit().getClientEdit())
                 .anyMatch(edit ->
                         edit.getRequestId() == request.getRequestId() && edit.getSessionId() == request.getSessionId());
@@ -134,7 +143,7 @@ public final class EditBatcher {
         isClosed = true;
         var proposals = new ArrayList<Proposal>();
         entriesInFlight.values().forEach(proposals::addAll);
-        proposals.addAll(queue);
+        queue.streamProposals().forEach(proposals::add);
         entriesInFlight.clear();
         timesInFlight.clear();
         queue.clear();
@@ -145,7 +154,7 @@ public final class EditBatcher {
     private void scheduleAppend() {
         if (!isAppendScheduled && canAppend()) {
             isAppendScheduled = true;
-            long delayNanos = entriesInFlight.size() < MAX_UNPACED_ENTRIES
+            long delayNanos = entriesInFlight.size() < MAX_UNPACED_ENTRIES || hasBacklog()
                     ? 0
                     : lastAppendNanoTime + ENTRY_INTERVAL_NANOS - loop.getNanoTime();
             if (delayNanos > 0) {
@@ -197,7 +206,7 @@ public final class EditBatcher {
         var proposals = new ArrayList<Proposal>();
         int entryBytes = 0;
         while (entryBytes < MAX_ENTRY_BYTES && !queue.isEmpty()) {
-            Proposal proposal = queue.remove();
+            Proposal proposal = queue.removeProposal();
             proposals.add(proposal);
             entry.addEdits(proposal.edit());
             entryBytes += proposal.getChargedBytes();

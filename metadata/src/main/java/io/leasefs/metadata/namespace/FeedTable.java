@@ -1,5 +1,7 @@
 package io.leasefs.metadata.namespace;
 
+import com.google.common.collect.Iterators;
+import java.util.Iterator;
 import static io.leasefs.protocol.wire.ErrorCode.NO_SPACE;
 import static java.util.Objects.requireNonNull;
 
@@ -53,7 +55,10 @@ public final class FeedTable {
     }
 
     /** Returns all feeds in name order. */
-    public Collection<FeedRecord> getFeeds() {
+    /** The table must not change while the iterator is used. */
+public Iterator<FeedRecord> iterateFeedsAfter(String name) { return Iterators.unmodifiableIterator(feedsByName.tailMap(name, false).values().iterator()); }
+
+public Collection<FeedRecord> getFeeds() {
         return Collections.unmodifiableCollection(feedsByName.values());
     }
 

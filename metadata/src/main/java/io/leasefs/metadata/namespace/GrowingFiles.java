@@ -1,5 +1,9 @@
 package io.leasefs.metadata.namespace;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import io.leasefs.metadata.wire.ImageHeader;
 import io.leasefs.metadata.wire.RecordGrowth;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
@@ -15,12 +19,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GrowingFiles implements StateListener {
     private final Namespace namespace;
-    private final LongSortedSet fileIds;
+    private final LongSet fileIds;
     private long growthTimeMillis;
 
     GrowingFiles(Namespace namespace, ImageHeader header) {
         this.namespace = namespace;
-        fileIds = new LongAVLTreeSet(header.getGrowingFileIdsList());
+        fileIds = new LongOpenHashSet(header.getGrowingFileIdsList());
         growthTimeMillis = header.getGrowthTimeMillis();
     }
 
@@ -44,7 +48,7 @@ public final class GrowingFiles implements StateListener {
     void recordGrowth(RecordGrowth edit, long timeMillis) {
         if (timeMillis < growthTimeMillis) {
             // Keeping the later time would give it to files that start to grow from now on.
-            for (long fileId : fileIds.toLongArray()) {
+            for (long fileId : listFileIds()) {
                 stopGrowth(fileId);
             }
         }
@@ -64,7 +68,7 @@ public final class GrowingFiles implements StateListener {
 
     ImageHeader encodeFields() {
         return ImageHeader.newBuilder()
-                .addAllGrowingFileIds(fileIds)
+                .addAllGrowingFileIds(LongArrayList.wrap(listFileIds()))
                 .setGrowthTimeMillis(growthTimeMillis)
                 .build();
     }
@@ -76,7 +80,10 @@ public final class GrowingFiles implements StateListener {
         }
     }
 
-    private void stopGrowth(long fileId) {
+    /** Sorted, so that all members write equal images. */
+private long[] listFileIds() { long[] sortedIds = fileIds.toLongArray(); LongArrays.radixSort(sortedIds); return sortedIds; }
+
+private void stopGrowth(long fileId) {
         if (isGrowing(fileId) && namespace.findInode(fileId) instanceof FileInode file) {
             namespace.putFile(
                     file.withContent(getModificationTimeMillis(file), file.flushPoint(), file.extents(), file.lease()));

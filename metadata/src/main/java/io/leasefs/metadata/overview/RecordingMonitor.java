@@ -1,5 +1,8 @@
 package io.leasefs.metadata.overview;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import io.leasefs.metadata.work.PacedWork;
 import static io.leasefs.metadata.alert.Alerts.createAlert;
 import static io.leasefs.metadata.alert.Alerts.joinNames;
 import static io.leasefs.protocol.wire.RecordingStatus.State.ENDED;
@@ -47,50 +50,111 @@ public final class RecordingMonitor {
     private static final long SUMMARY_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int MAX_NAMED_COUNT = 10;
 
+/** With more open files and feeds, a pass at once would delay edits for over 10 ms. */
+private static final int MAX_INLINE_RECORDING_COUNT = 4096;
+
+/** Keeps the passes in the background at a few percent of the loop's time. */
+private static final long PASS_INTERVAL_NANOS_PER_RECORDING = 25_000;
+
+
     private final EventLoop loop;
     private final MetadataState state;
     private final FlushTracker flushes;
-    private @Nullable ClusterStatus summary;
+    private final PacedWork backgroundVisits;
+private @Nullable Pass backgroundPass;
+private @Nullable ClusterStatus summary;
     private long summaryNanoTime;
 
     public RecordingMonitor(EventLoop loop, MetadataState state, FlushTracker flushes) {
         this.loop = loop;
         this.state = state;
-        this.flushes = flushes;
+        this.flushes = flushes; backgroundVisits = new PacedWork(loop, this::continueBackgroundPass);
     }
 
-    /** Returns the {@code recording_problems} and the recorders' {@code alerts}. Status requests share one pass per second. */
-    public ClusterStatus summarizeProblems() {
-        if (summary == null || loop.getNanoTime() - summaryNanoTime >= SUMMARY_LIFETIME_NANOS) {
-            var problems = new EnumMap<State, RecordingProblem.Builder>(State.class);
-            for (long fileId : state.getOpenFiles().listAllFileIds()) {
-                FileInode file = Objects.requireNonNull(state.getNamespace().findFile(fileId));
-                addProblem(problems, judgeFile(file), () -> describePath(file));
-            }
-            for (FeedRecord feed : state.getFeeds().getFeeds()) {
-                addProblem(problems, judgeFeed(feed), () -> describePath(feed));
-            }
-            ClusterStatus.Builder status = ClusterStatus.newBuilder();
-            problems.values().forEach(status::addRecordingProblems);
-            describeAlerts(FeedAlert.Kind.UNPLAYABLE)
-                    .ifPresent(text -> status.addAlerts(createAlert(
-                            AlertKind.FEED_UNPLAYABLE,
-                            "These feeds store files that will not play: " + text,
-                            "Change the encoder's options as the message says, and restart it.")));
-            describeAlerts(FeedAlert.Kind.UNPARSED_INPUT)
-                    .ifPresent(
-                            text -> status.addAlerts(
-                                    createAlert(
-                                            AlertKind.FEED_UNPARSED_INPUT,
-                                            "These feeds have stored input that does not parse: " + text,
-                                            "Check the source and the `.unparsed` files, then run `leasefs admin dismiss-feeds PATH`.")));
-            summary = status.build();
-            summaryNanoTime = loop.getNanoTime();
+    /**
+ * Returns the {@code recording_problems} and the recorders' {@code alerts}. Status requests share one pass per second. With
+ * many recordings they get the result of the last pass in the background, which is a few seconds old.
+ */
+public ClusterStatus summarizeProblems() {
+    if (summary == null || (countRecordings() <= MAX_INLINE_RECORDING_COUNT && loop.getNanoTime() - summaryNanoTime >= SUMMARY_LIFETIME_NANOS)) {
+        var pass = new Pass();
+        pass.visitRecordings(Integer.MAX_VALUE);
+        return storeSummary(pass);
+    }
+    return summary;
+}
+
+/** Runs on followers too, so that a new leader has a summary. */
+public void runPeriodicWork() {
+    int recordingCount = countRecordings();
+    if (backgroundPass == null && recordingCount > MAX_INLINE_RECORDING_COUNT
+            && (summary == null || loop.getNanoTime() - summaryNanoTime >= Math.max(SUMMARY_LIFETIME_NANOS, PASS_INTERVAL_NANOS_PER_RECORDING * recordingCount))) {
+        backgroundPass = new Pass();
+        backgroundVisits.handleItems(Integer.MAX_VALUE);
+    }
+}
+
+public void close() { backgroundVisits.cancelItems(); }
+
+private int countRecordings() { return state.getOpenFiles().getOpenFileCount() + state.getFeeds().getFeeds().size(); }
+
+private boolean continueBackgroundPass(int recordingCount) {
+    Pass pass = Objects.requireNonNull(backgroundPass);
+    if (pass.visitRecordings(recordingCount)) { return true; }
+    storeSummary(pass);
+    backgroundPass = null;
+    return false;
+}
+
+private ClusterStatus storeSummary(Pass pass) {
+    summary = pass.createSummary();
+    summaryNanoTime = loop.getNanoTime();
+    return summary;
+}
+
+/** One visit of each open file, and then of each feed. The state may change between two steps. */
+private final class Pass {
+    private final long[] fileIds = state.getOpenFiles().listAllFileIds();
+    private final EnumMap<State, RecordingProblem.Builder> problems = new EnumMap<>(State.class);
+    private final ListMultimap<FeedAlert.Kind, String> alertsByKind = ArrayListMultimap.create();
+    private int visitedFileCount;
+    private String lastFeedName = "";
+
+    /** Returns whether recordings remain. */
+    boolean visitRecordings(int maxCount) {
+        int count = 0;
+        for (; count < maxCount && visitedFileCount < fileIds.length; count++) {
+            FileInode file = state.getNamespace().findFile(fileIds[visitedFileCount++]);
+            if (file != null && file.isOpen()) { addProblem(problems, judgeFile(file), () -> describePath(file)); }
         }
-        return summary;
+        Iterator<FeedRecord> feeds = state.getFeeds().iterateFeedsAfter(lastFeedName);
+        for (; count < maxCount && feeds.hasNext(); count++) {
+            FeedRecord feed = feeds.next();
+            lastFeedName = feed.getName();
+            addProblem(problems, judgeFeed(feed), () -> describePath(feed));
+            feed.getAlertsList().forEach(alert -> alertsByKind.put(alert.getKind(), feed.getName() + " (" + alert.getMessage() + ")"));
+        }
+        return visitedFileCount < fileIds.length || feeds.hasNext();
     }
 
-    /** Describes each recording that exists now when the iterator reaches it. Other work may run between two steps. */
+    ClusterStatus createSummary() {
+        ClusterStatus.Builder status = ClusterStatus.newBuilder();
+        problems.values().forEach(status::addRecordingProblems);
+        if (alertsByKind.containsKey(FeedAlert.Kind.UNPLAYABLE)) {
+            status.addAlerts(createAlert(AlertKind.FEED_UNPLAYABLE,
+                "These feeds store files that will not play: " + joinNames(alertsByKind.get(FeedAlert.Kind.UNPLAYABLE)) + ".",
+                "Change the encoder's options as the message says, and restart it."));
+        }
+        if (alertsByKind.containsKey(FeedAlert.Kind.UNPARSED_INPUT)) {
+            status.addAlerts(createAlert(AlertKind.FEED_UNPARSED_INPUT,
+                "These feeds have stored input that does not parse: " + joinNames(alertsByKind.get(FeedAlert.Kind.UNPARSED_INPUT)) + ".",
+                "Check the source and the `.unparsed` files, then run `leasefs admin dismiss-feeds PATH`."));
+        }
+        return status.build();
+    }
+}
+
+/** Describes each recording that exists now when the iterator reaches it. Other work may run between two steps. */
     Iterator<RecordingStatus> iterateRecordings() {
         List<String> endedNames = state.getFeeds().getFeeds().stream()
                 .filter(feed -> feed.getOpenFileIdsCount() == 0)
@@ -105,18 +169,6 @@ public final class RecordingMonitor {
                         .map(this::describeFeed)
                         .filter(Objects::nonNull)
                         .iterator());
-    }
-
-    private Optional<String> describeAlerts(FeedAlert.Kind kind) {
-        var descriptions = new ArrayList<String>();
-        for (FeedRecord feed : state.getFeeds().getFeeds()) {
-            for (FeedAlert alert : feed.getAlertsList()) {
-                if (alert.getKind() == kind) {
-                    descriptions.add(feed.getName() + " (" + alert.getMessage() + ")");
-                }
-            }
-        }
-        return descriptions.isEmpty() ? Optional.empty() : Optional.of(joinNames(descriptions) + ".");
     }
 
     private static void addProblem(

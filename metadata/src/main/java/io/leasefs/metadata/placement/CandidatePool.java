@@ -43,7 +43,9 @@ final class CandidatePool<C extends PlacementCandidate> {
         zones = groupCandidates(candidate -> topology.getZone(candidate.getFailureDomain()));
     }
 
-    private List<List<C>> groupCandidates(Function<C, FailureDomain> domainFunction) {
+    int getZoneCount() { return zones.size(); }
+
+private List<List<C>> groupCandidates(Function<C, FailureDomain> domainFunction) {
         return List.copyOf(candidates.stream()
                 .collect(Collectors.groupingBy(domainFunction, LinkedHashMap::new, Collectors.toList()))
                 .values());
@@ -51,16 +53,20 @@ final class CandidatePool<C extends PlacementCandidate> {
 
     /** Returns a server with a low penalty, or null if every sampled server is {@link #EXCLUDED}. */
     @Nullable
-    C selectCandidate(RandomGenerator random, ToIntFunction<C> penaltyFunction) {
+    C selectCandidate(RandomGenerator random, ToIntFunction<C> penaltyFunction) { return selectCandidate(random, penaltyFunction, 0); }
+
+/** Like {@link #selectCandidate(RandomGenerator, ToIntFunction)}, if no server can have less than {@code minPenalty}. */
+@Nullable
+C selectCandidate(RandomGenerator random, ToIntFunction<C> penaltyFunction, int minPenalty) {
         C best = null;
         int bestPenalty = EXCLUDED;
-        int zeroPenaltyCount = 0;
+        int minPenaltyCount = 0;
         int sampleCount = Math.min(candidates.size(), MAX_SAMPLE_COUNT);
-        for (int sampleIndex = 0; sampleIndex < sampleCount && zeroPenaltyCount < 2; sampleIndex++) {
+        for (int sampleIndex = 0; sampleIndex < sampleCount && minPenaltyCount < 2; sampleIndex++) {
             C candidate = sampleCandidate(random, sampleIndex);
             int penalty = penaltyFunction.applyAsInt(candidate);
-            if (penalty == 0) {
-                zeroPenaltyCount++;
+            if (penalty <= minPenalty) {
+                minPenaltyCount++;
             }
             if (penalty < bestPenalty
                     || (best != null && penalty == bestPenalty && computeCost(candidate) < computeCost(best))) {

@@ -101,10 +101,10 @@ public final class ReplicaPlacer<C extends PlacementCandidate> {
                 random,
                 candidate -> constraints.computeServerPenalty(candidate)
                         | (sets.isInAnySet(candidate) ? 0 : PipelineConstraints.PREFERENCE_PENALTIES)));
-        List<C> members = sets.selectMembers(anchor, constraints, wallClockMillis, random);
+        List<C> members = sets.selectMembers(anchor, constraints, constraints.computeMinSetPenalty(pool.getZoneCount()), wallClockMillis, random);
         ToIntFunction<C> penaltyFunction = candidate -> constraints.computePenalty(candidate, members);
         while (members.size() < Protocols.REPLICA_COUNT) {
-            C anyMember = requireNonNull(pool.selectCandidate(random, penaltyFunction));
+            C anyMember = requireNonNull(pool.selectCandidate(random, penaltyFunction, constraints.computeMinMemberPenalty(pool.getZoneCount(), members.size())));
             int maxPenalty = penaltyFunction.applyAsInt(anyMember) | PipelineConstraints.PREFERENCE_PENALTIES;
             C substitute = members.isEmpty()
                     ? null

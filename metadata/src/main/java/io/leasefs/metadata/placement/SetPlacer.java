@@ -62,23 +62,22 @@ final class SetPlacer<C extends PlacementCandidate> {
 
     /**
      * Returns the members of the best set that contains {@code anchor}, without those that a writer should not use. The
-     * best set has the lowest penalty, is active, and has the least loaded busiest member.
+     * best set has the lowest penalty, is active, and has the least loaded busiest member. No set can have less than {@code minPenalty}.
      */
-    List<C> selectMembers(C anchor, PipelineConstraints constraints, long wallClockMillis, RandomGenerator random) {
-        int[] setIndexes = sets.getSetIndexes(anchor.getStorageId());
+    List<C> selectMembers(C anchor, PipelineConstraints constraints, int minPenalty, long wallClockMillis, RandomGenerator random) { int[] setIndexes = sets.getSetIndexes(anchor.getStorageId());
         long period = wallClockMillis / PERIOD_MILLIS;
         int startIndex = random.nextInt(Math.max(1, setIndexes.length));
         int bestSetIndex = -1;
         int bestPenalty = Integer.MAX_VALUE;
-        for (int pass = 0; pass < 2 && bestPenalty > 0; pass++) {
+        for (int pass = 0; pass < 2 && bestPenalty > minPenalty; pass++) {
             double bestCost = 0;
-            int zeroPenaltyCount = 0;
-            for (int count = 0; count < setIndexes.length && zeroPenaltyCount < CHOICE_COUNT; count++) {
+            int minPenaltyCount = 0;
+            for (int count = 0; count < setIndexes.length && minPenaltyCount < CHOICE_COUNT; count++) {
                 int setIndex = setIndexes[(startIndex + count) % setIndexes.length];
                 int penalty = isActive(setIndex, period) == (pass == 0)
                         ? computePenalty(setIndex, constraints)
                         : Integer.MAX_VALUE;
-                zeroPenaltyCount += penalty == 0 ? 1 : 0;
+                minPenaltyCount += penalty <= minPenalty ? 1 : 0;
                 if (penalty < bestPenalty || (penalty == bestPenalty && bestCost > 0)) {
                     double cost = computeCost(setIndex, anchor);
                     if (penalty < bestPenalty || cost < bestCost) {

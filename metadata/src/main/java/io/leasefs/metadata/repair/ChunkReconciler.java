@@ -28,6 +28,16 @@ import java.util.function.BooleanSupplier;
  * chunk is deleted unless three others are confirmed in this term.
  */
 final class ChunkReconciler {
+/** When the replicas of an empty chunk get their seals. Each depends on no other replica of that chunk. */
+enum EmptySeals {
+    AT_ONCE,
+    /** With their servers' next messages. */
+    DEFERRED,
+    /** Not in this call, because it follows the answer to one seal, and the others are in transit. */
+    OMITTED
+}
+
+
     private final LeaderScope scope;
     private final BooleanSupplier isViewComplete;
     private final RepairQueue queue;
@@ -56,7 +66,9 @@ final class ChunkReconciler {
     }
 
     /** @param mayCopy true only for calls in the order of the repair queue, so that fewest replicas go first */
-    void reconcileChunk(ChunkId chunkId, boolean mayCopy) {
+    void reconcileChunk(ChunkId chunkId, boolean mayCopy) { reconcileChunk(chunkId, mayCopy, EmptySeals.AT_ONCE); }
+
+void reconcileChunk(ChunkId chunkId, boolean mayCopy, EmptySeals emptySeals) {
         ChunkReplicas replicas = scope.replicas().getReplicas(chunkId);
         FileInode file = scope.state().getNamespace().findFile(chunkId.fileId());
         List<TrackedReplica> unknownReplicas = List.of();
@@ -75,7 +87,7 @@ final class ChunkReconciler {
         } else if (file.isChunkSealed(chunkId.chunkIndex())) {
             var chunk = new SealedChunkState(scope.term().getGeneration(), file, chunkId.chunkIndex(), replicas);
             unknownReplicas = chunk.unknownReplicas;
-            sealReplicas(chunkId, chunk);
+            if (chunk.requiredCount > 0 || emptySeals != EmptySeals.OMITTED) { sealReplicas(chunkId, chunk, chunk.requiredCount == 0 && emptySeals == EmptySeals.DEFERRED); }
             if (isViewComplete.getAsBoolean()) {
                 removeExcessReplicas(chunkId, chunk);
                 copyPlanner.updateQueue(chunkId, chunk, mayCopy);
@@ -172,18 +184,18 @@ final class ChunkReconciler {
         }
     }
 
-    private void sealReplicas(ChunkId chunkId, SealedChunkState chunk) {
+    private void sealReplicas(ChunkId chunkId, SealedChunkState chunk, boolean isDeferred) {
         for (TrackedReplica replica : chunk.unsealedReplicas) {
             if (retention.maySeal(chunk, replica)) {
-                sendSeal(replica.stream(), chunkId, chunk, SourceRetention.findRedundantEnd(chunk, replica));
+                sendSeal(replica.stream(), chunkId, chunk, SourceRetention.findRedundantEnd(chunk, replica), isDeferred);
             }
         }
         // These seals cut nothing. They make a server report its replica's version, or promote its duplicate.
-        chunk.unclassifiedHolders.forEach(holder -> sendSeal(holder, chunkId, chunk, chunk.endOffset));
-        chunk.listDisplacedReplicas().forEach(replica -> sendSeal(replica.stream(), chunkId, chunk, chunk.endOffset));
+        chunk.unclassifiedHolders.forEach(holder -> sendSeal(holder, chunkId, chunk, chunk.endOffset, false));
+        chunk.listDisplacedReplicas().forEach(replica -> sendSeal(replica.stream(), chunkId, chunk, chunk.endOffset, false));
     }
 
-    private void sendSeal(ReportStream stream, ChunkId chunkId, SealedChunkState chunk, long redundantEndOffset) {
+    private void sendSeal(ReportStream stream, ChunkId chunkId, SealedChunkState chunk, long redundantEndOffset, boolean isDeferred) {
         if (stream.isResponsive()) {
             SealReplica.Builder seal = SealReplica.newBuilder()
                     .setFileId(chunkId.fileId())
@@ -192,7 +204,7 @@ final class ChunkReconciler {
                     .setStartOffset(chunk.startOffset)
                     .setEndOffset(chunk.endOffset)
                     .setReportedEndOffset(redundantEndOffset);
-            scope.commands().addCommand(stream, command -> command.addSeals(seal));
+if (isDeferred) { scope.commands().addDeferredCommand(stream, command -> command.addSeals(seal)); } else { scope.commands().addCommand(stream, command -> command.addSeals(seal)); }
         }
     }
 

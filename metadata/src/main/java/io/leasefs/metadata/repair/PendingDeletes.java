@@ -103,8 +103,9 @@ public final class PendingDeletes {
         int diskFailureCount = stream.getServer().getUsage().getDiskFailureCount();
         command.setDiskFailureCount(diskFailureCount);
         Consumer<ReportCommand.Builder> appender = message -> message.addDeletes(command);
-        // A delete for a live file relies on three other replicas that exist now, so it is sent at once.
-        if (scope.replicas().isFileDeleted(chunkId.fileId())
+        // A delete of a live file's bytes relies on three other replicas that exist now, so it is sent at once.
+boolean isEmpty = command.getReported().getState() == ReplicaState.STALE && !new TrackedReplica(stream, command.getReported()).hasData();
+if (isEmpty || scope.replicas().isFileDeleted(chunkId.fileId())
                 ? scope.commands().addDeferredCommand(stream, appender)
                 : scope.commands().addCommand(stream, appender)) {
             deletes.commands.put(

@@ -1,5 +1,7 @@
 package io.leasefs.metadata.repair;
 
+import io.leasefs.metadata.repair.ChunkReconciler.EmptySeals;
+import io.leasefs.metadata.namespace.FileInode;
 import static io.leasefs.metadata.alert.Alerts.createAlert;
 
 import io.leasefs.metadata.alert.AlertKind;
@@ -31,7 +33,11 @@ public final class RepairManager implements LocationSweeper.FindingListener {
     private static final int QUEUE_LEVEL_CAPACITY = 1 << 16;
     private static final int MAX_CHANGED_CHUNKS = 1 << 18;
     private static final int MAX_CHANGED_CHUNKS_PER_STEP = 256;
-    private static final int MAX_DELETED_CHUNKS_PER_TICK = 4096;
+    
+/** A roll-over of all feeds seals six empty chunks per feed. Those beyond this number are left to the pass over the tracked chunks. */
+private static final int MAX_EMPTY_CHUNKS_PER_TICK = 512;
+
+private static final int MAX_DELETED_CHUNKS_PER_TICK = 4096;
     private static final int MAX_QUEUED_CHUNKS_PER_TICK = 512;
     private static final int MAX_QUEUED_CHUNKS_PER_COPY = 8;
     private static final int MAX_SAMPLED_MISSING_CHUNKS = 5;
@@ -52,7 +58,8 @@ public final class RepairManager implements LocationSweeper.FindingListener {
     private final WorkQueue<ChunkId> changedChunks;
     private final PacedWork queueVisits;
     private final PacedWork deletedFileVisits;
-    private boolean isClosed;
+    private int emptyChunkCount;
+private boolean isClosed;
 
     public RepairManager(
             LeaderScope scope,
@@ -104,9 +111,10 @@ public final class RepairManager implements LocationSweeper.FindingListener {
         }
     }
 
-    public void reconcileChunk(ChunkId chunkId) {
-        reconciler.reconcileChunk(chunkId, false);
-    }
+    /** Reconciles a chunk for which nobody waits. */
+public void revisitChunk(ChunkId chunkId) { reconciler.reconcileChunk(chunkId, false, EmptySeals.DEFERRED); }
+
+private void reconcileChunk(ChunkId chunkId) { reconciler.reconcileChunk(chunkId, false); }
 
     public void onReplicaReported(ReportStream stream, ChunkId chunkId, ReplicaState state) {
         // The index tracks the replica of a failed creation attempt as stale, although its server reports it as
@@ -124,13 +132,17 @@ public final class RepairManager implements LocationSweeper.FindingListener {
             }
         }
         if (state == ReplicaState.REMOVED) {
-            delayedCloses.onReplicaRemoved(chunkId);
-        }
-        markChanged(chunkId);
+            delayedCloses.onReplicaRemoved(chunkId); }
+if ((state == ReplicaState.STALE || state == ReplicaState.REMOVED) && isSealedEmpty(chunkId) && !isClosed) {
+    reconciler.reconcileChunk(chunkId, false, EmptySeals.OMITTED);
+} else { markChanged(chunkId); }
     }
 
     /** Reports a chunk that the log has just sealed, cut or deleted. */
-    public void onChunkChanged(ChunkId chunkId) {
+    public void onChunkChanged(ChunkId chunkId) { if (isSealedEmpty(chunkId) && scope.replicas().getReplicas(chunkId).sealedHolders().isEmpty()) {
+    if (++emptyChunkCount <= MAX_EMPTY_CHUNKS_PER_TICK) { markChanged(chunkId); }
+    return;
+}
         if (isViewComplete.getAsBoolean()) {
             RepairQueue.Entry entry = queue.putChunk(chunkId, RepairQueue.WATCH_LEVEL, scope.getNanos());
             if (entry != null) {
@@ -163,7 +175,7 @@ public final class RepairManager implements LocationSweeper.FindingListener {
         }
     }
 
-    public void runPeriodicWork() {
+    public void runPeriodicWork() { emptyChunkCount = 0;
         deletes.expireDeletes();
 
         if (!isViewComplete.getAsBoolean()) {
@@ -240,7 +252,12 @@ public final class RepairManager implements LocationSweeper.FindingListener {
         }
     }
 
-    private void markChanged(ChunkId chunkId) {
+    private boolean isSealedEmpty(ChunkId chunkId) {
+    FileInode file = scope.state().getNamespace().findFile(chunkId.fileId());
+    return file != null && file.isChunkSealed(chunkId.chunkIndex()) && file.extents().isEmpty(chunkId.chunkIndex());
+}
+
+private void markChanged(ChunkId chunkId) {
         if (changedChunks.getItemCount() >= MAX_CHANGED_CHUNKS) {
             sweeper.requestSweep();
             return;

@@ -1,5 +1,6 @@
 package io.leasefs.metadata.report;
 
+import static java.util.Objects.requireNonNull;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Ints;
@@ -29,14 +30,8 @@ public final class FlushTracker implements StateListener {
     /** A reported flush. {@code epoch} is the lease epoch of its writer, or {@link #UNKNOWN_EPOCH}. */
     public record Flush(long nanoTime, long flushPoint, long epoch) {}
 
-    /** The last flush, and two earlier ones for the rate. */
-    public record History(Flush last, Flush windowStart, Flush previousWindowStart) {
-        History addFlush(Flush flush) {
-            return flush.nanoTime - windowStart.nanoTime < RATE_WINDOW_NANOS
-                    ? new History(flush, windowStart, previousWindowStart)
-                    : new History(flush, flush, windowStart);
-        }
-
+    /** The last flush, and an earlier one for the rate. */
+    public record History(Flush last, Flush previousWindowStart) {
         /** Returns whether the file was open before this server started, and has not flushed since. */
         public boolean isLowerBound() {
             return last.flushPoint < 0;
@@ -49,27 +44,64 @@ public final class FlushTracker implements StateListener {
         }
     }
 
-    private final Long2ObjectOpenHashMap<History> historiesByFileId = new Long2ObjectOpenHashMap<>();
-    private final Cache<Long, History> historiesByRecoveredFileId = CacheBuilder.newBuilder()
+    /** A {@link History} that changes in place. New objects for 100,000 flushes per second would all survive a young collection. */
+private static final class Entry {
+    /** The lowest epoch whose flushes count. */
+    long writerEpoch;
+
+    long nanoTime;
+    long flushPoint = -1;
+    long epoch = UNKNOWN_EPOCH;
+    long windowNanoTime;
+    long windowFlushPoint = -1;
+    long previousWindowNanoTime;
+    long previousWindowFlushPoint = -1;
+
+    Entry(FileInode file, long nanoTime) {
+        writerEpoch = getWriterEpoch(file);
+        this.nanoTime = nanoTime;
+        windowNanoTime = nanoTime;
+        previousWindowNanoTime = nanoTime;
+    }
+
+    void addFlush(long newNanoTime, long newFlushPoint, long newEpoch) {
+        boolean isFirst = flushPoint < 0;
+        if (isFirst || newNanoTime - windowNanoTime >= RATE_WINDOW_NANOS) {
+            previousWindowNanoTime = isFirst ? newNanoTime : windowNanoTime;
+            previousWindowFlushPoint = isFirst ? newFlushPoint : windowFlushPoint;
+            windowNanoTime = newNanoTime;
+            windowFlushPoint = newFlushPoint;
+        }
+        nanoTime = newNanoTime;
+        flushPoint = newFlushPoint;
+        epoch = newEpoch;
+    }
+
+    History createHistory() {
+        return new History(new Flush(nanoTime, flushPoint, epoch), new Flush(previousWindowNanoTime, previousWindowFlushPoint, UNKNOWN_EPOCH));
+    }
+}
+
+/** Has only open files. */
+private final Long2ObjectOpenHashMap<Entry> entriesByFileId = new Long2ObjectOpenHashMap<>();
+
+private final Cache<Long, History> historiesByRecoveredFileId = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
             .maximumSize(MAX_RECOVERED_FILE_COUNT)
             .build();
     private final EventLoop loop;
     private final Namespace namespace;
     private final long startTimeMillis;
-    private final History unknownHistory;
+    private final long startNanoTime;
 
     /** Registers itself as a listener of {@code state}. */
     public FlushTracker(EventLoop loop, MetadataState state) {
         this.loop = loop;
         this.namespace = state.getNamespace();
         startTimeMillis = loop.getWallClockMillis();
-        var unknownFlush = new Flush(loop.getNanoTime(), -1, UNKNOWN_EPOCH);
-        unknownHistory = new History(unknownFlush, unknownFlush, unknownFlush);
-        for (long fileId : state.getOpenFiles().listAllFileIds()) {
-            historiesByFileId.put(fileId, unknownHistory);
-        }
-        state.addListener(this);
+        startNanoTime = loop.getNanoTime();
+for (long fileId : state.getOpenFiles().listAllFileIds()) { entriesByFileId.put(fileId, new Entry(requireNonNull(namespace.findFile(fileId)), startNanoTime)); }
+state.addListener(this);
     }
 
     public void recordFlushes(CommittedFlushes flushes) {
@@ -78,38 +110,33 @@ public final class FlushTracker implements StateListener {
         for (int index = 0; index < flushCount; index++) {
             long fileId = flushes.getFileIds(index);
             long epoch = flushes.getEpochs(index);
-            // A late heartbeat may name bytes that the close of an earlier epoch has cut off.
-            if (!(namespace.findInode(fileId) instanceof FileInode file)
-                    || !file.isOpen()
-                    || epoch < getWriterEpoch(file)) {
-                continue;
-            }
-            var flush = new Flush(nanoTime, flushes.getFlushPoints(index), epoch);
-            History history = historiesByFileId.get(fileId);
-            if (history != null && !history.isLowerBound()) {
-                // After a chunk switch, the heartbeats of two heads arrive in any order.
-                if (flush.flushPoint > history.last.flushPoint) {
-                    historiesByFileId.put(fileId, history.addFlush(flush));
-                }
-            } else {
-                historiesByFileId.put(fileId, new History(flush, flush, flush));
-            }
-        }
-    }
+            long flushPoint = flushes.getFlushPoints(index);
+Entry entry = entriesByFileId.get(fileId);
+if (entry == null && namespace.findInode(fileId) instanceof FileInode file && file.isOpen() && epoch >= getWriterEpoch(file)) {
+    entry = new Entry(file, nanoTime);
+    entriesByFileId.put(fileId, entry);
+}
+// A late heartbeat may name bytes that the close of an earlier epoch has cut off. After a chunk switch, the
+// heartbeats of two heads arrive in any order.
+if (entry != null && epoch >= entry.writerEpoch && flushPoint > entry.flushPoint) {
+    entry.addFlush(nanoTime, flushPoint, epoch);
+} } }
 
-    @Override
+@Override
     public void onFileChanged(@Nullable FileInode before, @Nullable FileInode after) {
         if (before != null && (after == null || !after.isOpen())) {
-            History history = historiesByFileId.remove(before.id());
-            if (after != null && before.isRecovering() && history != null) {
-                historiesByRecoveredFileId.put(before.id(), history);
+            Entry entry = entriesByFileId.remove(before.id());
+            if (after != null && before.isRecovering() && entry != null) {
+                historiesByRecoveredFileId.put(before.id(), entry.createHistory());
             } else {
                 historiesByRecoveredFileId.invalidate(before.id());
             }
-        } else if (before == null && after != null && after.modificationTimeMillis() < startTimeMillis) {
+        } else if (before == null && after != null && after.isOpen() && after.modificationTimeMillis() < startTimeMillis) {
             // The log is being replayed.
-            historiesByFileId.put(after.id(), unknownHistory);
-        }
+            entriesByFileId.put(after.id(), new Entry(after, startNanoTime)); } else if (before != null && after != null && getWriterEpoch(before) != getWriterEpoch(after)) {
+    Entry entry = entriesByFileId.get(after.id());
+    if (entry != null) { entry.writerEpoch = getWriterEpoch(after); }
+}
     }
 
     /** Returns null unless a lease recovery has recently closed the file. */
@@ -120,14 +147,13 @@ public final class FlushTracker implements StateListener {
 
     /** Returns the greatest flush point that a head has reported as committed for the last writer of an open file, or 0. */
     public long getCommittedFlushPoint(FileInode file) {
-        History history = historiesByFileId.get(file.id());
-        return history == null || history.last.epoch != getWriterEpoch(file) ? 0 : history.last.flushPoint;
+        Entry entry = entriesByFileId.get(file.id()); return entry == null || entry.epoch != getWriterEpoch(file) ? 0 : entry.flushPoint;
     }
 
     /** Returns {@link #getCommittedFlushPoint} by file id, for the files whose logged flush point is lower. */
     public Map<Long, Long> getCommittedFlushPoints() {
         Map<Long, Long> flushPointsByFileId = new HashMap<>();
-        for (long fileId : historiesByFileId.keySet()) {
+        for (long fileId : entriesByFileId.keySet()) {
             if (namespace.findInode(fileId) instanceof FileInode file
                     && file.isOpen()
                     && getCommittedFlushPoint(file) > file.flushPoint()) {
@@ -145,6 +171,6 @@ public final class FlushTracker implements StateListener {
     /** Returns null if the file has not flushed since it was opened. */
     @Nullable
     public History findHistory(long fileId) {
-        return historiesByFileId.get(fileId);
+        Entry entry = entriesByFileId.get(fileId); return entry == null ? null : entry.createHistory();
     }
 }

@@ -1,5 +1,11 @@
 package io.leasefs.metadata.report;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import io.leasefs.protocol.Protocols;
+import java.util.function.Consumer;
+import java.util.Iterator;
+import java.util.function.LongPredicate;
 import io.leasefs.metadata.location.LocationTable;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.MetadataState;
@@ -21,13 +27,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Every reported replica, on followers as on the leader. Sealed replicas that match the log are in the
- * {@link LocationTable}; the few others are {@link TrackedReplica tracked} as reported. No command results from the
+ * {@link LocationTable}; the others are {@link TrackedReplica tracked} as reported. No command results from the
  * arrival of a report, so a report that is older or newer than the applied log causes no deletion.
  */
 public final class ReplicaIndex {
     /**
-     * Beyond this many tracked replicas, further sealed ones are only counted. Beyond twice as many, no further replica
-     * of any kind is tracked.
+     * Beyond this many tracked replicas that are objects, further sealed ones are only counted. Beyond twice as many, no
+ * further replica that needs an object is tracked.
      */
     private static final int MAX_TRACKED_REPLICAS = 2_000_000;
 
@@ -40,18 +46,25 @@ public final class ReplicaIndex {
     private final MetadataState state;
     private final ServerDirectory directory;
     private final SlotTable slots;
-    private final LinkedHashMap<ChunkId, List<TrackedReplica>> trackedReplicas = new LinkedHashMap<>();
-    /** The tracked chunks of which a replica that is not sealed was reported with packets. */
-    private final NavigableSet<ChunkId> chunksWithTrackedData = new TreeSet<>();
+    private final TrackedReplicaTable trackedReplicas;
+private final SealedPipelines sealedPipelines = new SealedPipelines();
 
-    private final SealedPipelines sealedPipelines = new SealedPipelines();
-    private int trackedReplicaCount;
+/** What a report has changed. */
+enum ReportEffect {
+    /** Nothing: it repeats the stream's previous report of a tracked replica. */
+    NONE,
+    /** It is the first report of an empty replica that a current writer has created, which needs no command. */
+    CREATED,
+    CHANGED,
+    /** The replica must be tracked, and the limit is reached. */
+    REFUSED
+}
 
-    public ReplicaIndex(MetadataState state, ServerDirectory directory, LocationStore store) {
+public ReplicaIndex(MetadataState state, ServerDirectory directory, LocationStore store) {
         this.state = state;
         this.directory = directory;
         slots = directory.slots;
-        locations = store.table;
+        locations = store.table; trackedReplicas = new TrackedReplicaTable(state.getNamespace());
     }
 
     /** Follows a committed change. {@code after} is null for a deleted file. */
@@ -91,47 +104,60 @@ public final class ReplicaIndex {
                 holders.add(stream);
             }
         }
-        List<TrackedReplica> tracked = trackedReplicas.get(chunkId);
-        return new ChunkReplicas(
-                holders,
-                tracked == null
-                        ? List.of()
-                        : tracked.stream()
-                                .filter(replica -> !isSuperseded(replica, chunkSlots))
-                                .toList());
-    }
+        List<TrackedReplica> tracked = trackedReplicas.listReplicas(chunkId);
+tracked.removeIf(replica -> isSuperseded(replica, chunkSlots));
+return new ChunkReplicas(holders, tracked);
+}
 
-    /** Returns the chunks of a file that may have an unsealed, stale or corrupt replica with packets. */
+/** Returns whether each open chunk of {@code file} has three empty replicas of its pipeline on members. Otherwise, {@link ChunkHolders} may still find three. */
+public boolean hasAllOpenReplicas(FileInode file) {
+    IntList chunkIndexes = trackedReplicas.listSettledReplicas(file);
+    for (AddChunk chunk : file.getOpenChunks()) {
+        int replicaCount = 0;
+        for (int index = 0; index < chunkIndexes.size(); index++) {
+            replicaCount += chunkIndexes.getInt(index) == chunk.getChunkIndex() ? 1 : 0;
+        }
+        if (replicaCount < Protocols.REPLICA_COUNT) { return false; }
+    }
+    return true;
+}
+
+/** Returns the chunks of a file that may have an unsealed, stale or corrupt replica with packets. */
     public Collection<ChunkId> listChunksWithTrackedData(long fileId) {
-        return chunksWithTrackedData.subSet(new ChunkId(fileId, 0), true, new ChunkId(fileId, Integer.MAX_VALUE), true);
+        return trackedReplicas.listChunksWithData(fileId);
     }
 
     /** Follows the logging of a chunk, whose replicas the writer has created. */
     public void openChunk(long fileId, AddChunk chunk) {
         var chunkId = new ChunkId(fileId, chunk.getChunkIndex());
-        List<TrackedReplica> replicas = trackedReplicas.getOrDefault(chunkId, List.of());
-        for (long storageId : chunk.getMemberStorageIdsList()) {
-            ReportStream stream = directory.findResponsiveStream(storageId);
-            if (stream != null
-                    && replicas.stream()
-                            .noneMatch(replica -> replica.stream() == stream
-                                    && replica.report().getPipelineId() == chunk.getPipelineId())) {
-                pendingReports.expectReport(stream, chunkId, state.getAppliedPosition());
-            }
-        }
+        LongList unreportedIds = new LongArrayList(chunk.getMemberStorageIdsList());
+for (TrackedReplica replica : trackedReplicas.listReplicas(chunkId)) {
+    if (replica.stream().isOpen && replica.report().getPipelineId() == chunk.getPipelineId()) {
+        unreportedIds.rem(replica.stream().getStorageId());
     }
+}
+for (long storageId : unreportedIds) {
+    ReportStream stream = directory.findResponsiveStream(storageId);
+    if (stream != null) {
+        pendingReports.expectReport(stream, chunkId, state.getAppliedPosition());
+    }
+}
+}
 
-    /** Follows the seal or the deletion of an open chunk. */
+/** Follows the seal or the deletion of an open chunk. */
     public void closeChunk(ChunkId chunkId, long pipelineId) {
         sealedPipelines.addChunk(chunkId, pipelineId);
-        List<TrackedReplica> replicas = trackedReplicas.get(chunkId);
-        if (replicas != null) {
-            replicas.replaceAll(sealedPipelines::classifyReplica);
-        }
-        refreshChunk(chunkId);
+        trackedReplicas.markUnsettled(chunkId.fileId());
+for (TrackedReplica replica : trackedReplicas.listReplicas(chunkId)) {
+    if (replica.report().getPipelineId() != pipelineId) {
+        trackedReplicas.removeReplicas(chunkId, replica::equals);
+        trackedReplicas.tryAddReplica(chunkId, sealedPipelines.classifyReplica(replica), Integer.MAX_VALUE);
     }
+}
+refreshChunk(chunkId);
+}
 
-    /** Returns an index above every chunk of the file that has or needs a sealed replica, or 0 if there is none. */
+/** Returns an index above every chunk of the file that has or needs a sealed replica, or 0 if there is none. */
     public int getChunkLimit(long fileId) {
         return locations.getChunkLimit(fileId);
     }
@@ -160,32 +186,27 @@ public final class ReplicaIndex {
 
     /** Returns whether the limit of the tracked replicas leaves room for all that the running slices can add early. */
     boolean hasRoomForEarlyReports() {
-        return trackedReplicaCount < MAX_TRACKED_REPLICAS / 4;
+        return trackedReplicas.getObjectCount() < MAX_TRACKED_REPLICAS / 4;
     }
 
-    public List<ChunkId> listTrackedChunks() {
-        return List.copyOf(trackedReplicas.keySet());
-    }
+    /** Returns each chunk that has a tracked replica from now until the iterator reaches it, with a version that matches {@code versionFilter}, and possibly others. The index may change meanwhile. */
+public Iterator<ChunkId> iterateTrackedChunks(LongPredicate versionFilter) { return trackedReplicas.iterateChunks(versionFilter); }
 
-    public int getTrackedChunkCount() {
-        return trackedReplicas.size();
-    }
+/** Starts a pass over the tracked chunks, without the open ones whose replicas are as their writer created them. */
+public void startPass() { trackedReplicas.startPass(); }
 
-    /** Refreshes and returns the tracked chunk that this method returned least recently. There must be one. */
-    public ChunkId rotateTrackedChunks() {
-        Map.Entry<ChunkId, List<TrackedReplica>> entry = trackedReplicas.firstEntry();
-        trackedReplicas.putLast(entry.getKey(), entry.getValue());
-        refreshChunk(entry.getKey());
-        return entry.getKey();
-    }
+public boolean isPassRunning() { return trackedReplicas.isPassRunning(); }
 
-    /** Drops a chunk's superseded tracked replicas, and moves those that now match the log to the table. */
+/** Refreshes and visits about {@code maxChunkCount} chunks of the pass. */
+public void continuePass(int maxChunkCount, Consumer<ChunkId> visitor) {
+    trackedReplicas.continuePass(maxChunkCount, chunkId -> { refreshChunk(chunkId); visitor.accept(chunkId); });
+}
+
+/** Drops a chunk's superseded tracked replicas, and moves those that now match the log to the table. */
     public void refreshChunk(ChunkId chunkId) {
-        if (!trackedReplicas.containsKey(chunkId)) {
-            return;
-        }
+        
         IntList chunkSlots = locations.getSlots(chunkId);
-        untrackReplicas(
+        trackedReplicas.removeReplicas(
                 chunkId,
                 replica -> isSuperseded(replica, chunkSlots)
                         || (replica.getState() == ReplicaState.SEALED
@@ -193,32 +214,56 @@ public final class ReplicaIndex {
                                 && addSealedReplica(chunkId, replica.getVersion(), replica.stream())));
     }
 
-    /** Returns whether {@code report} only repeats the stream's previous report of a tracked replica. */
-    boolean isRepeated(ReportStream stream, ReplicaReport report) {
-        List<TrackedReplica> replicas =
-                trackedReplicas.getOrDefault(new ChunkId(report.getFileId(), report.getChunkIndex()), List.of());
-        return replicas.contains(new TrackedReplica(stream, report))
-                && replicas.stream().noneMatch(replica -> replica.stream() == stream && replica.isDuplicate());
+    /** Replaces what is known about one chunk on the stream's server. */
+ReportEffect applyReport(ReportStream stream, ReplicaReport report) {
+    var chunkId = new ChunkId(report.getFileId(), report.getChunkIndex());
+    var replica = new TrackedReplica(stream, report);
+    List<TrackedReplica> previousReplicas = trackedReplicas.listReplicas(chunkId);
+    previousReplicas.removeIf(other -> other.stream() != stream && other.stream().getStorageId() != stream.getStorageId());
+    if (previousReplicas.contains(replica) && previousReplicas.stream().noneMatch(other -> other.stream() == stream && other.isDuplicate())) {
+        return ReportEffect.NONE;
     }
+    pendingReports.recordReport(stream, chunkId);
+    if (previousReplicas.isEmpty() && isCreatedByWriter(replica)) {
+        return trackReplica(chunkId, replica) ? ReportEffect.CREATED : ReportEffect.REFUSED;
+    }
+    return replaceReplicas(chunkId, replica, previousReplicas) ? ReportEffect.CHANGED : ReportEffect.REFUSED;
+}
 
-    /**
-     * Replaces what is known about one chunk on the stream's server.
-     *
-     * @return false if the replica must be tracked and the limit is reached
-     */
-    boolean applyReport(ReportStream stream, ReplicaReport report) {
-        var chunkId = new ChunkId(report.getFileId(), report.getChunkIndex());
-        pendingReports.recordReport(stream, chunkId);
-        if (report.hasDuplicates() && !applyDuplicates(stream, chunkId, report)) {
-            return false;
-        }
-        boolean isSealed = report.getState() == ReplicaState.SEALED;
-        boolean wasSealed = hasReportedSealed(stream, chunkId);
-        if (isSealed != wasSealed) {
+/** Returns whether an empty replica has the epoch of its file's writer, and belongs to an open chunk or to one that the writer may still log. */
+private boolean isCreatedByWriter(TrackedReplica replica) {
+    ReplicaReport report = replica.report();
+    if (report.getState() != ReplicaState.UNSEALED || replica.hasData() || report.getDuplicates().getReplicasCount() > 0) {
+        return false;
+    }
+    FileInode file = state.getNamespace().findFile(report.getFileId());
+    // The location table can have a replica only at an index up to which the file has or had sealed bytes.
+    if (file == null || file.epoch() != report.getVersion() || file.hasEpochEnded(file.epoch()) || report.getChunkIndex() < locations.getChunkLimit(file.id())) {
+        return false;
+    }
+    AddChunk chunk = report.getChunkIndex() < file.chunkCount() ? file.findOpenChunk(report.getChunkIndex()) : null;
+    return chunk == null ? report.getChunkIndex() >= file.chunkCount() : chunk.getPipelineId() == report.getPipelineId();
+}
+
+/** Returns false if the limit is reached. {@code previousReplicas} are the tracked ones of the same server. */
+private boolean replaceReplicas(ChunkId chunkId, TrackedReplica replica, List<TrackedReplica> previousReplicas) {
+    ReportStream stream = replica.stream();
+    ReplicaReport report = replica.report();
+    boolean isSealed = report.getState() == ReplicaState.SEALED;
+    boolean wasSealed = locations.getSlots(chunkId).contains(stream.slot);
+    for (TrackedReplica previous : previousReplicas) {
+        wasSealed |= previous.stream() == stream && previous.getState() == ReplicaState.SEALED;
+    }
+    if (!previousReplicas.isEmpty()) {
+        trackedReplicas.removeReplicas(chunkId, other -> other.stream().getStorageId() == stream.getStorageId() && (report.hasDuplicates() || !other.isDuplicate()));
+    }
+    for (ReplicaReport duplicate : report.getDuplicates().getReplicasList()) {
+        if (!trackReplica(chunkId, new TrackedReplica(stream, duplicate))) { return false; }
+    }
+if (isSealed != wasSealed) {
             stream.sealedDigest ^= chunkId.computeDigest();
         }
-        untrackReplicas(
-                chunkId, replica -> replica.stream().getStorageId() == stream.getStorageId() && !replica.isDuplicate());
+        
         if (isSealed && addSealedReplica(chunkId, report.getVersion(), stream)) {
             return true;
         }
@@ -230,44 +275,25 @@ public final class ReplicaIndex {
             }
             return true;
         }
-        if (isSealed && trackedReplicaCount >= MAX_TRACKED_REPLICAS && !needsTracking(chunkId)) {
+        if (isSealed && trackedReplicas.getObjectCount() >= MAX_TRACKED_REPLICAS && !needsTracking(chunkId)) {
             stream.untrackedReplicaCount++;
             return true;
         }
-        return trackReplica(chunkId, sealedPipelines.classifyReplica(new TrackedReplica(stream, report)));
-    }
-
-    private boolean applyDuplicates(ReportStream stream, ChunkId chunkId, ReplicaReport report) {
-        untrackReplicas(
-                chunkId, replica -> replica.isDuplicate() && replica.stream().getStorageId() == stream.getStorageId());
-        for (ReplicaReport duplicate : report.getDuplicates().getReplicasList()) {
-            if (!trackReplica(chunkId, new TrackedReplica(stream, duplicate))) {
-                return false;
-            }
-        }
-        return true;
+        return trackReplica(chunkId, sealedPipelines.classifyReplica(replica));
     }
 
     private boolean trackReplica(ChunkId chunkId, TrackedReplica replica) {
-        if (trackedReplicaCount >= 2 * MAX_TRACKED_REPLICAS) {
-            return false;
-        }
-        trackedReplicas.computeIfAbsent(chunkId, _ -> new ArrayList<>(3)).add(replica);
-        if (replica.getState() != ReplicaState.SEALED && replica.hasData()) {
-            chunksWithTrackedData.add(chunkId);
-        }
-        trackedReplicaCount++;
-        return true;
-    }
+    return trackedReplicas.tryAddReplica(chunkId, replica, 2 * MAX_TRACKED_REPLICAS);
+}
 
-    /**
+/**
      * After a restore, the replicas of newer files can fill the limit. Those of known files get further room, and
      * those of open chunks come first, because those files would otherwise close short.
      */
     private boolean needsTracking(ChunkId chunkId) {
         FileInode file = state.getNamespace().findFile(chunkId.fileId());
         return file != null
-                && (trackedReplicaCount < MAX_TRACKED_REPLICAS * 3 / 2
+                && (trackedReplicas.getObjectCount() < MAX_TRACKED_REPLICAS * 3 / 2
                         || file.findOpenChunk(chunkId.chunkIndex()) != null
                         || file.isChunkReserved(chunkId.chunkIndex()));
     }
@@ -283,15 +309,6 @@ public final class ReplicaIndex {
         return replica.stream().isRetired;
     }
 
-    private boolean hasReportedSealed(ReportStream stream, ChunkId chunkId) {
-        for (TrackedReplica replica : trackedReplicas.getOrDefault(chunkId, List.of())) {
-            if (replica.stream() == stream && replica.getState() == ReplicaState.SEALED) {
-                return true;
-            }
-        }
-        return locations.getSlots(chunkId).contains(stream.slot);
-    }
-
     private boolean addSealedReplica(ChunkId chunkId, long version, ReportStream stream) {
         if (locations.addReplica(chunkId, version, stream.slot)) {
             return true;
@@ -305,16 +322,4 @@ public final class ReplicaIndex {
         return false;
     }
 
-    private void untrackReplicas(ChunkId chunkId, Predicate<TrackedReplica> filter) {
-        List<TrackedReplica> replicas = trackedReplicas.get(chunkId);
-        if (replicas != null) {
-            trackedReplicaCount -= replicas.size();
-            replicas.removeIf(filter);
-            trackedReplicaCount += replicas.size();
-            if (replicas.isEmpty()) {
-                trackedReplicas.remove(chunkId);
-                chunksWithTrackedData.remove(chunkId);
-            }
-        }
     }
-}

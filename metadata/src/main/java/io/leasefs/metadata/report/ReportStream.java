@@ -41,7 +41,12 @@ public final class ReportStream {
     /** Sealed replicas of unknown chunks that exceeded the limit of the tracked replicas. */
     long untrackedReplicaCount;
 
-    private final ServerState server;
+    /** Both belong to the {@link EmptyReplicaTable}. */
+int emptyReplicaCount;
+
+int emptyReplicaStreamNumber;
+
+private final ServerState server;
 
     private int heartbeatCount;
     private Membership announcedMembership = Membership.getDefaultInstance();

@@ -41,15 +41,16 @@ public final class ServerState implements PlacementCandidate {
     ChunkServerRecord registration;
 
     private final IntSupplier clusterVersion;
+private final long storageId;
 
     ServerState(ServerHello hello, IntSupplier clusterVersion) {
         this.clusterVersion = clusterVersion;
-        this.hello = hello;
+        this.hello = hello; storageId = hello.getEndpoint().getStorageId();
     }
 
     @Override
     public long getStorageId() {
-        return hello.getEndpoint().getStorageId();
+        return storageId;
     }
 
     public ServerHello getHello() {

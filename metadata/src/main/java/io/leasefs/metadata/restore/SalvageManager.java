@@ -1,5 +1,6 @@
 package io.leasefs.metadata.restore;
 
+import io.leasefs.protocol.ChunkVersion;
 import static io.leasefs.metadata.alert.Alerts.createAlert;
 import static java.util.Objects.requireNonNull;
 
@@ -76,7 +77,7 @@ public final class SalvageManager implements StuckFiles {
             for (long fileId : scope.state().getOpenFiles().listFileIds(Lease.NO_SESSION_ID)) {
                 onFileChanged(null, scope.state().getNamespace().findFile(fileId));
             }
-            scope.replicas().listTrackedChunks().forEach(this::onReplicaReported);
+            scope.replicas().iterateTrackedChunks(version -> ChunkVersion.of(version).getGeneration() < scope.term().getGeneration()).forEachRemaining(this::onReplicaReported);
         }
     }
 

@@ -18,7 +18,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
-/** One client's connection. It stops reading while too many calls are pending or the client does not read. */
+/** One client's connection. It stops reading while too many calls are pending, the client does not read, or other connections have their turn. */
 public final class ClientConnection implements ConnectionListener<MetadataRequest> {
     private static final int MAX_PENDING_CALLS = 4096;
 
@@ -34,6 +34,7 @@ public final class ClientConnection implements ConnectionListener<MetadataReques
     private final Set<ClientConnection> refusedConnections;
     private final MembershipAnnouncer membershipAnnouncer;
     private final Runnable closeListener;
+private final RequestScheduler.Share share;
     private final Queue<MetadataRequest> queuedPageCalls = new ArrayDeque<>();
     private Membership announcedMembership = Membership.getDefaultInstance();
     private int pendingCallCount;
@@ -52,13 +53,13 @@ public final class ClientConnection implements ConnectionListener<MetadataReques
             EditLog editLog,
             Set<ClientConnection> refusedConnections,
             MembershipAnnouncer membershipAnnouncer,
-            Runnable closeListener,
+            RequestScheduler scheduler, Runnable closeListener,
             BiConsumer<MetadataRequest, Consumer<MetadataResponse>> requestHandler) {
         this.connection = connection;
         this.editLog = editLog;
         this.refusedConnections = refusedConnections;
         this.membershipAnnouncer = membershipAnnouncer;
-        this.closeListener = closeListener;
+        this.closeListener = closeListener; share = scheduler.new Share(this::updateReadState);
         this.requestHandler = requestHandler;
     }
 
@@ -66,7 +67,7 @@ public final class ClientConnection implements ConnectionListener<MetadataReques
     public void onMessage(MetadataRequest message, ByteBuf payload) {
         MetadataRequest request = unwrapRequest(message);
         long callId = request.getCallId();
-        pendingCallCount++;
+        pendingCallCount++; share.recordRequest();
         Failure sizeFailure = Protocols.findSizeFailure(request);
         if (sizeFailure != null) {
             sendResponse(callId, Responses.wrapFailure(sizeFailure));
@@ -185,7 +186,7 @@ public final class ClientConnection implements ConnectionListener<MetadataReques
     }
 
     private void updateReadState() {
-        boolean shouldRead = pendingCallCount < MAX_PENDING_CALLS && connection.isWritable();
+        boolean shouldRead = pendingCallCount < MAX_PENDING_CALLS && !share.isSuspended() && connection.isWritable();
         if (shouldRead != isReadEnabled) {
             isReadEnabled = shouldRead;
             connection.setReadEnabled(shouldRead);

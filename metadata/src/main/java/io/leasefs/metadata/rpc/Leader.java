@@ -1,5 +1,6 @@
 package io.leasefs.metadata.rpc;
 
+import io.leasefs.metadata.namespace.Lease;
 import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.ingest.IngestManager;
 import io.leasefs.metadata.lease.EpochSteps;
@@ -49,6 +50,7 @@ public final class Leader implements LeaderContext {
     private final ChangeWatchers watchers;
     private final RequestHandler requestHandler;
     private final NamespaceBudget namespaceBudget;
+private final AllocationQueue allocations;
     private final CompletedCommands completedCommands = new CompletedCommands();
     private boolean isReclaimInFlight;
 
@@ -71,7 +73,8 @@ public final class Leader implements LeaderContext {
                 () -> getMinFormatVersion(state, editLog),
                 state.getNamespace().getChangeClockMillis());
         growthRecorder = new GrowthRecorder(loop, state, storage.getFlushTracker(), editBatcher);
-        readBatcher = new ReadBatcher(loop, editLog);
+        allocations = new AllocationQueue(loop, editBatcher::hasBacklog);
+readBatcher = new ReadBatcher(loop, editLog);
         leaseClock = new LeaseClock(loop, readBatcher);
         sessionMonitor = new SessionMonitor(state.getSessions(), leaseClock, editBatcher, settings.leaseTimeout());
         var epochSteps = new EpochSteps(state, editBatcher, loop.getRandom());
@@ -111,12 +114,14 @@ public final class Leader implements LeaderContext {
         ingest.stop();
         watchers.close();
         leaseClock.stop();
-        editBatcher.close();
+        growthRecorder.close(); allocations.close(); editBatcher.close();
         readBatcher.close();
     }
 
     public void handleRequest(Connection<?> connection, MetadataRequest request, Consumer<MetadataResponse> callback) {
-        namespaceBudget.admitRequest(
+        if (request.hasAllocate()) { allocations.addAllocation(request.getAllocate(), () -> serveRequest(connection, request, callback), callback); } else { serveRequest(connection, request, callback); } }
+
+private void serveRequest(Connection<?> connection, MetadataRequest request, Consumer<MetadataResponse> callback) { namespaceBudget.admitRequest(
                 request,
                 callback,
                 admittedCallback -> requestHandler.handleRequest(connection, request, admittedCallback));
@@ -197,17 +202,15 @@ public final class Leader implements LeaderContext {
 
     @Override
     public void renewLease(LeaseId lease) {
-        FileInode file = state.getNamespace().findFile(lease.getFileId());
-        if (file != null
-                && file.epoch() == lease.getEpoch()
-                && file.lease() != null
-                && (!lease.getIsIdle()
-                        || sessionMonitor.isSearchingForLeader(file.lease().sessionId()))) {
-            sessionMonitor.renewSession(file.lease().sessionId());
-        }
-    }
+        // The heads of 100,000 feeds name 500,000 leases per second, so most must not cost the lookup of their file.
+if (lease.getIsIdle() && !sessionMonitor.hasSearchingSession()) { return; }
+long sessionId = state.getOpenFiles().getSessionId(lease.getFileId());
+if (sessionId == Lease.NO_SESSION_ID || sessionMonitor.isRenewedInTick(sessionId) || (lease.getIsIdle() && !sessionMonitor.isSearchingForLeader(sessionId))) { return; }
+FileInode file = state.getNamespace().findFile(lease.getFileId());
+if (file != null && file.epoch() == lease.getEpoch()) { sessionMonitor.renewSession(sessionId); }
+}
 
-    /** A new cluster starts with the current formats although a member has not stated its version yet. */
+/** A new cluster starts with the current formats although a member has not stated its version yet. */
     private static int getMinFormatVersion(MetadataState state, EditLog editLog) {
         return state.getAppliedIndex() == 0 && editLog.getCommonFormatVersion() == 0
                 ? LogFormat.CURRENT_VERSION

@@ -13,7 +13,10 @@ import java.util.Map;
 
 /** Counts the open chunks that lack a replica. Repair does not see them until their writer or a recovery seals them. */
 final class OpenChunkMonitor {
-    private static final long PASS_INTERVAL_NANOS = 500_000_000;
+    private static final long MIN_PASS_INTERVAL_NANOS = 500_000_000;
+
+/** Keeps the passes at a few percent of the loop's time. */
+private static final long PASS_INTERVAL_NANOS_PER_FILE = 100_000;
     /** A chunk can be logged before its replicas are reported. */
     private static final long REPORT_GRACE_NANOS = 1_000_000_000;
 
@@ -37,8 +40,7 @@ final class OpenChunkMonitor {
     /** Needs a complete view. */
     void runPeriodicWork() {
         if (visitedCount == fileIds.length && scope.getNanos() >= nextPassNanos) {
-            nextPassNanos = scope.getNanos() + PASS_INTERVAL_NANOS;
-            fileIds = scope.state().getOpenFiles().listAllFileIds();
+            fileIds = scope.state().getOpenFiles().listAllFileIds(); nextPassNanos = scope.getNanos() + Math.max(MIN_PASS_INTERVAL_NANOS, PASS_INTERVAL_NANOS_PER_FILE * fileIds.length);
             visitedCount = 0;
             nextShortages = new HashMap<>();
             fileVisits.handleItems(Math.max(1, fileIds.length));
@@ -58,7 +60,7 @@ final class OpenChunkMonitor {
     private boolean visitFiles(int fileCount) {
         for (int count = 0; count < fileCount && visitedCount < fileIds.length; count++) {
             FileInode file = scope.state().getNamespace().findFile(fileIds[visitedCount++]);
-            if (file != null) {
+            if (file != null && !scope.replicas().hasAllOpenReplicas(file)) {
                 file.getOpenChunks().forEach(chunk -> visitChunk(file, chunk));
             }
         }

@@ -260,7 +260,7 @@ public final class StorageLeader implements ReportListener {
             // The visit may have moved the chunk's replicas to the location table, so no further visit follows.
             repair.onDeletedFileFound(chunkId.fileId());
         }
-        repair.reconcileChunk(chunkId);
+        repair.revisitChunk(chunkId);
     }
 
     void onServerChanged(long storageId) {

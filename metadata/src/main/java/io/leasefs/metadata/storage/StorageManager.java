@@ -46,7 +46,7 @@ import org.jspecify.annotations.Nullable;
 public final class StorageManager {
     private static final long TICK_INTERVAL_NANOS = 250_000_000;
     private static final int TICKS_PER_TRACKED_PASS = 8;
-    private static final int MAX_TRACKED_CHUNKS_PER_TICK = 4096;
+    private static final int MAX_TRACKED_CHUNKS_PER_TICK = 8192;
 
     private final EventLoop loop;
     private final MetadataSettings settings;
@@ -64,7 +64,7 @@ public final class StorageManager {
     private final PauseTolerantClock clock;
     private EventLoop.Timer tickTimer;
     private int ticksUntilTrackedPass;
-    private int unvisitedTrackedCount;
+    
     private @Nullable StorageLeader leader;
 
     /** Takes over {@code state} and {@code locations}, which has its files, and registers a listener with the state. */
@@ -97,7 +97,7 @@ public final class StorageManager {
     public void close() {
         onLeaderStop();
         tickTimer.cancel();
-        trackedChunkVisits.cancelItems();
+        trackedChunkVisits.cancelItems(); recordingMonitor.close();
         receiver.close();
         sweeper.close();
     }
@@ -205,32 +205,24 @@ public final class StorageManager {
         receiver.advanceClock(clock.advanceClock());
         sweeper.startPendingSweep();
         replicaSetUpdater.startPendingUpdate();
-        advanceTrackedPass();
-    }
+        advanceTrackedPass(); recordingMonitor.runPeriodicWork(); }
 
-    /** Revisits all tracked chunks in passes, which repeats every command whose effect was not reported. */
+    /** Revisits the tracked chunks in passes, which repeats every command whose effect was not reported. */
     private void advanceTrackedPass() {
-        if (--ticksUntilTrackedPass <= 0 && unvisitedTrackedCount == 0) {
+        if (--ticksUntilTrackedPass <= 0 && !replicas.isPassRunning()) {
             ticksUntilTrackedPass = TICKS_PER_TRACKED_PASS;
-            unvisitedTrackedCount = replicas.getTrackedChunkCount();
+            replicas.startPass();
         }
         trackedChunkVisits.handleItems(MAX_TRACKED_CHUNKS_PER_TICK);
     }
 
     /** Returns whether the pass has more chunks. */
     private boolean visitTrackedChunks(int maxChunkCount) {
-        unvisitedTrackedCount = Math.min(unvisitedTrackedCount, replicas.getTrackedChunkCount());
-        for (int count = Math.min(unvisitedTrackedCount, maxChunkCount); count > 0; count--) {
-            unvisitedTrackedCount--;
-            ChunkId chunkId = replicas.rotateTrackedChunks();
-            if (leader != null) {
-                leader.visitTrackedChunk(chunkId);
-            }
-        }
-        return unvisitedTrackedCount > 0;
-    }
+        replicas.continuePass(maxChunkCount, chunkId -> { if (leader != null) { leader.visitTrackedChunk(chunkId); } });
+return replicas.isPassRunning();
+}
 
-    private final class ChangeListener implements StateListener {
+private final class ChangeListener implements StateListener {
         @Override
         public void onFileChanged(@Nullable FileInode before, @Nullable FileInode after) {
             if (after != null) {

@@ -1,0 +1,72 @@
+package io.leasefs.metadata.rpc;
+
+import io.leasefs.protocol.runtime.EventLoop;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+
+/**
+ * Bounds the client requests in one turn of the loop, which is the time between two runs of this class's task. Once a turn
+ * has had its share, a connection that sends many requests is not read until it is resumed, in round-robin order. A
+ * connection with few requests is never suspended. Confined to the loop.
+ */
+public final class RequestScheduler {
+    /** About 2 ms of the loop. */
+    private static final int MAX_REQUESTS_PER_TURN = 512;
+
+    private static final int EXEMPT_REQUESTS_PER_CONNECTION = 8;
+
+    private final EventLoop loop;
+    private final SequencedSet<Share> suspendedShares = new LinkedHashSet<>();
+    private long turnNumber;
+    private int turnRequestCount;
+    private boolean isTurnEndScheduled;
+
+    public RequestScheduler(EventLoop loop) {
+        this.loop = loop;
+    }
+
+    /** The requests of one connection. */
+    final class Share {
+        private final Runnable resumeListener;
+        private long lastTurnNumber;
+        private int requestCount;
+        private boolean isSuspended;
+
+        Share(Runnable resumeListener) {
+            this.resumeListener = resumeListener;
+        }
+
+        boolean isSuspended() {
+            return isSuspended;
+        }
+
+        void recordRequest() {
+            requestCount = lastTurnNumber == turnNumber ? requestCount + 1 : 1;
+            lastTurnNumber = turnNumber;
+            if (++turnRequestCount >= MAX_REQUESTS_PER_TURN && requestCount >= EXEMPT_REQUESTS_PER_CONNECTION) {
+                isSuspended = true;
+                suspendedShares.add(this);
+            }
+            scheduleTurnEnd();
+        }
+    }
+
+    private void scheduleTurnEnd() {
+        if (!isTurnEndScheduled) {
+            isTurnEndScheduled = true;
+            loop.execute(this::endTurn);
+        }
+    }
+
+    private void endTurn() {
+        isTurnEndScheduled = false;
+        turnNumber++;
+        turnRequestCount = 0;
+        if (!suspendedShares.isEmpty()) {
+            Share share = suspendedShares.removeFirst();
+            share.isSuspended = false;
+            share.resumeListener.run();
+            scheduleTurnEnd();
+        }
+    }
+}
