@@ -82,17 +82,17 @@ private static final int MAX_SESSION_COUNT = 2000;
 @Option(names = "--pause", paramLabel = "TIME", description = "Pause all metadata servers for this time. Default: 20s with --sessions, and otherwise no pause.")
 @Nullable Duration pauseTime;
 
+@Option(names = "--full-log", description = "Fill the log to 95%% of an image threshold before the restart.")
+boolean fillsLog;
+
         @Override
         Report measureCluster(ClusterSize size, ScaleSettings settings) throws IOException, InterruptedException {
-            if (sessionCount == null) {
-    return FailoverBenchmark.runBenchmark(size, 0, requireNonNullElse(pauseTime, Duration.ZERO), settings);
-}
-checkSessionCount(sessionCount);
-return FailoverBenchmark.runBenchmark(size, sessionCount, requireNonNullElse(pauseTime, Duration.ofSeconds(20)), settings);
-        }
-    }
+            if (sessionCount != null) { checkSessionCount(sessionCount); }
+Duration defaultPauseTime = Duration.ofSeconds(sessionCount == null ? 0 : 20);
+return FailoverBenchmark.runBenchmark(size, new FailoverBenchmark.Options(requireNonNullElse(sessionCount, 0), requireNonNullElse(pauseTime, defaultPauseTime), fillsLog), settings);
+} }
 
-    @Command(
+@Command(
             name = "background",
             description =
                     "Measure edit waits during a listing, fsck, a mass deletion and repairs, with emulated chunk servers.")

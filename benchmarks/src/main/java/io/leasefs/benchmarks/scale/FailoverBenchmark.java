@@ -45,20 +45,25 @@ public final class FailoverBenchmark {
     }
 
     /**
- * Runs all steps, with edits during the two hot failovers.
+ * The optional steps.
  *
  * @param sessionCount 0 gives each lease a session of its own and no further chunks. Otherwise the leases belong to recording feeds
  * @param pauseTime for how long all metadata servers are paused after the hot failovers, or zero
+ * @param fillsLog whether the log is full at the restart
  */
-public static FailoverReport runBenchmark(ClusterSize size, int sessionCount, Duration pauseTime, ScaleSettings settings) throws IOException, InterruptedException {
-    int feedCount = sessionCount == 0 ? 0 : size.leaseCount();
+public record Options(int sessionCount, Duration pauseTime, boolean fillsLog) {}
+
+/** Runs all steps, with edits during the two hot failovers. */
+public static FailoverReport runBenchmark(ClusterSize size, Options options, ScaleSettings settings) throws IOException, InterruptedException {
+int sessionCount = options.sessionCount();
+int feedCount = sessionCount == 0 ? 0 : size.leaseCount();
     int leaseCount = size.leaseCount() - feedCount + PROBE_LEASE_COUNT;
     var namespace = new SyntheticNamespace(new ClusterSize(size.chunkCount(), size.chunkServerCount(), leaseCount), sessionCount > 0);
 try (var cluster = new ScaleCluster(namespace, settings, feedCount)) {
             cluster.printProgress("Measuring the memory of a metadata server without chunks");
             MemoryUsage emptyMemory =
                     measureEmptyCluster(new ClusterSize(0, size.chunkServerCount(), leaseCount), settings);
-            return new FailoverBenchmark(cluster, settings.editsPerSecond()).runSteps(size, sessionCount, pauseTime, emptyMemory);
+            return new FailoverBenchmark(cluster, settings.editsPerSecond()).runSteps(size, options, emptyMemory);
         }
     }
 
@@ -70,13 +75,13 @@ try (var cluster = new ScaleCluster(namespace, settings, feedCount)) {
         }
     }
 
-    private FailoverReport runSteps(ClusterSize size, int sessionCount, Duration pauseTime, MemoryUsage emptyMemory)
+    private FailoverReport runSteps(ClusterSize size, Options options, MemoryUsage emptyMemory)
             throws IOException, InterruptedException {
         cluster.startWriters();
         startWithLateServers();
         cluster.printProgress("Measuring memory");
         MemoryUsage memory = cluster.measureMemory();
-EmulatedIngestServers feeds = sessionCount == 0 ? null : cluster.startFeeds(sessionCount);
+EmulatedIngestServers feeds = options.sessionCount() == 0 ? null : cluster.startFeeds(options.sessionCount());
         ServiceTimes leaderKilled;
         ServiceTimes leaderPaused;
         try (var load = new BackgroundEdits(cluster, editsPerSecond)) {
@@ -85,18 +90,10 @@ EmulatedIngestServers feeds = sessionCount == 0 ? null : cluster.startFeeds(sess
             load.stopAndVerify();
         }
 
-        int expectedTermCount = EXPECTED_TERM_COUNT + (pauseTime.isZero() ? 0 : pauseAllServers(pauseTime));
+        int expectedTermCount = EXPECTED_TERM_COUNT + (options.pauseTime().isZero() ? 0 : pauseAllServers(options.pauseTime()));
 
-cluster.printProgress("Restarting all metadata servers");
-        LocalCluster.killNodes(cluster.processes.getMetadataServers());
-        anomalies.seedAnomalies();
-        var timeSinceStart = Stopwatch.createStarted();
-        cluster.startMetadataServers();
-        cluster.getLeaderStatus();
-        double coldLeaderSeconds = ScaleCluster.getSeconds(timeSinceStart);
-        cluster.waitForCompleteView();
-        double coldViewSeconds = ScaleCluster.getSeconds(timeSinceStart);
-        verifyRepair();
+ColdStart coldStart = restartAllServers(options.fillsLog());
+verifyRepair();
 
         failOverWithAbsentServers();
         if (feeds != null) { cluster.waitForFeeds(feeds); }
@@ -113,9 +110,7 @@ double namespaceBytes = (double) (memory.getLiveBytes() - emptyMemory.getLiveByt
                 size.leaseCount(),
                 Math.max(leaderKilled.computeMaxSeconds(), leaderPaused.computeMaxSeconds()),
                 leaderKilled,
-                leaderPaused,
-                coldLeaderSeconds,
-                coldViewSeconds,
+                leaderPaused, coldStart.leaderSeconds(), coldStart.viewSeconds(),
                 namespaceBytes / size.chunkCount(),
                 namespaceBytes / fileCount,
                 memory,
@@ -127,6 +122,25 @@ double namespaceBytes = (double) (memory.getLiveBytes() - emptyMemory.getLiveByt
                 cluster.auditor.getTermCount() - expectedTermCount,
                 lostLeaseCount,
                 errors); }
+
+private record ColdStart(double leaderSeconds, double viewSeconds) {}
+
+private ColdStart restartAllServers(boolean fillsLog) throws IOException, InterruptedException {
+    try (LogFill fill = fillsLog ? new LogFill(cluster) : null) {
+        cluster.printProgress("Restarting all metadata servers" + (fill == null ? "" : ", with %d MB of log".formatted(fill.getLogBytes() / 1_000_000)));
+        LocalCluster.killNodes(cluster.processes.getMetadataServers());
+        anomalies.seedAnomalies();
+        var timeSinceStart = Stopwatch.createStarted();
+        cluster.startMetadataServers();
+        cluster.getLeaderStatus();
+        double leaderSeconds = ScaleCluster.getSeconds(timeSinceStart);
+        cluster.waitForCompleteView();
+        var coldStart = new ColdStart(leaderSeconds, ScaleCluster.getSeconds(timeSinceStart));
+        cluster.printProgress("The view is complete");
+        if (fill != null) { fill.verifyAndUndoEdits(); }
+        return coldStart;
+    }
+}
 
 /** Returns the number of elections that followed. */
 private int pauseAllServers(Duration pauseTime) throws IOException, InterruptedException {

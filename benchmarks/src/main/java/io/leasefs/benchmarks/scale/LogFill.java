@@ -1,0 +1,52 @@
+package io.leasefs.benchmarks.scale;
+
+import io.leasefs.benchmarks.emulation.SyntheticNamespace;
+import io.leasefs.benchmarks.namespace.EditLoad;
+import io.leasefs.benchmarks.store.LeaseFsStore;
+import io.leasefs.metadata.config.MetadataNodeConfig;
+import io.leasefs.metadata.raft.LogLimits;
+import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.protocol.wire.MetadataServerStatus;
+import io.leasefs.protocol.wire.Empty;
+import java.io.Closeable;
+import java.io.IOException;
+
+/** Fills the log of a {@link ScaleCluster} to just below an image threshold. A quarter of the edits are renames in the largest directory. */
+final class LogFill implements Closeable {
+    private static final String DIRECTORY = "/fill";
+    private static final int CLIENT_COUNT = 4;
+    private static final int FILE_COUNT = 20_000;
+    private static final int EDITS_PER_SECOND = 60_000;
+    private static final double THRESHOLD_SHARE = 0.95;
+
+    private final LeaseFsStore store;
+    private final EditLoad load;
+    private final long logBytes;
+
+    /** Returns once the log is full. No image may have been written since the first start. */
+    LogFill(ScaleCluster cluster) throws IOException, InterruptedException {
+        cluster.printProgress("Filling the log");
+        store = new LeaseFsStore(cluster.clientConfig);
+        store.createDirectory(DIRECTORY);
+        load = new EditLoad(store, DIRECTORY, CLIENT_COUNT, FILE_COUNT);
+        load.addExistingFiles(store.getBlockingClient().listDirectory(SyntheticNamespace.ARCHIVE_PATH));
+        long thresholdBytes = LogLimits.fromImageThreshold(MetadataNodeConfig.DEFAULT_IMAGE_THRESHOLD_BYTES)
+                .scaleToImage(fetchStatus(cluster).getImageBytes()).imageThresholdBytes();
+        load.startLoad(EDITS_PER_SECOND, (_, _) -> {});
+        cluster.waitUntil(() -> fetchStatus(cluster).getLogBytes() >= THRESHOLD_SHARE * thresholdBytes, "the log is not full");
+        load.stopLoad();
+        logBytes = fetchStatus(cluster).getLogBytes();
+    }
+
+    long getLogBytes() { return logBytes; }
+
+    /** Throws unless the effect of every edit is still there, and gives the renamed files their names back. */
+    void verifyAndUndoEdits() throws IOException, InterruptedException { load.verifyAndDeleteFiles(); }
+
+    @Override
+    public void close() throws IOException { load.close(); store.close(); }
+
+    private static MetadataServerStatus fetchStatus(ScaleCluster cluster) throws IOException {
+        return cluster.callLeader(MetadataRequest.newBuilder().setGetStatus(Empty.getDefaultInstance()).setIsServerStatusOnly(true)).getClusterStatus().getServer();
+    }
+}
