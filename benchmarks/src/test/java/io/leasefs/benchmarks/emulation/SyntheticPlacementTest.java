@@ -12,7 +12,7 @@ class SyntheticPlacementTest {
     @ParameterizedTest
     @ValueSource(ints = {5, 6, 29, 2500})
     void replicasAreInDistinctRacksAndEachServerFindsItsOwn(int serverCount) {
-        var placement = new SyntheticPlacement(serverCount);
+        var placement = new SyntheticPlacement(serverCount, false);
         for (long chunkNumber = 0; chunkNumber < 20_000; chunkNumber++) {
             Set<Integer> racks = new HashSet<>();
             for (int replicaIndex = 0; replicaIndex < Protocols.REPLICA_COUNT; replicaIndex++) {

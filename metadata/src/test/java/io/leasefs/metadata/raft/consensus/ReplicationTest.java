@@ -1,5 +1,7 @@
 package io.leasefs.metadata.raft.consensus;
 
+import io.leasefs.metadata.raft.storage.ChecksummedFiles;
+import java.nio.ByteBuffer;
 import static io.leasefs.metadata.raft.consensus.TestGroup.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -199,7 +201,7 @@ class ReplicationTest {
 
     /** The stopped member stands for one that is still loading its image. */
     @Test
-    @ExpectedFailure("after a restart of all members, no replay starts before the slowest has loaded its image")
+    
     void restartedMemberReplaysItsLogWhileAnotherIsStarting() throws IOException {
         try (var group = new TestGroup(directory, 3, TestGroup.NO_IMAGES)) {
             group.commitEntries(20);
@@ -208,9 +210,28 @@ class ReplicationTest {
             TestMember member = group.members.getFirst();
 
             TestGroup.startMembers(group.members.subList(0, 2));
-            waitUntil("the member has probed the others", () -> member.getMaintenanceRoundCount() > 10);
+            waitUntil("the member has replayed its log", () -> member.stateMachine.entries.containsAll(group.acknowledgedEntries));
 
-            assertThat(member.stateMachine.entries).contains(group.acknowledgedEntries.getFirst());
+TestGroup.startMembers(group.members.subList(2, 3));
+group.commitEntries(20);
+group.assertAcknowledgedEntriesEverywhere();
         }
     }
+
+/** An old copy of the log may hold other entries at the index of a newer hint. */
+@Test
+void restartedMemberIgnoresCommitHintOfOtherLog() throws IOException {
+    try (var group = new TestGroup(directory, 3, TestGroup.NO_IMAGES)) {
+        group.commitEntries(20);
+        group.assertAcknowledgedEntriesEverywhere();
+        group.members.forEach(TestMember::stop);
+        TestMember member = group.members.getFirst();
+        ChecksummedFiles.writeChecksummedFile(member.directory.resolve("raft/commit-hint"), ByteBuffer.allocate(2 * Long.BYTES).putLong(10).putLong(1000).array());
+
+        TestGroup.startMembers(List.of(member));
+        waitUntil("the member has probed the others", () -> member.getMaintenanceRoundCount() > 10);
+
+        assertThat(member.stateMachine.entries).isEmpty();
+    }
+}
 }
