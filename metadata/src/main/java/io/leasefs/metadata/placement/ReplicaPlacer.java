@@ -74,7 +74,9 @@ public final class ReplicaPlacer<C extends PlacementCandidate> {
 
     /** Returns the head, middle and tail of a writer's next pipeline. Requires {@link #canPlacePipeline}. */
     public List<C> placePipeline(AllocatePipeline request, long wallClockMillis, RandomGenerator random) {
-        var constraints = new PipelineConstraints(request, topology);
+        // With two zones left, a pipeline that spans both can omit neither, and the search for one would be exhaustive.
+boolean ignoresOmittedZone = !request.getOmittedZone().isEmpty() && topology.hasSetsInAllZones() && pool.getZoneCount() < Protocols.REPLICA_COUNT;
+var constraints = new PipelineConstraints(ignoresOmittedZone ? request.toBuilder().clearOmittedZone().build() : request, topology);
         return setPlacer == null
                 ? placeOnAnyServers(request, constraints, wallClockMillis, random)
                 : placeOnSet(setPlacer, request, constraints, wallClockMillis, random);
