@@ -192,7 +192,7 @@ final class LostLease {
                 .orElse(-1);
     }
 
-    private static boolean isSalvageCopy(ScannedReplica replica) {
+    static boolean isSalvageCopy(ScannedReplica replica) {
         return replica.getPacketEpoch() != 0
                 && !ChunkVersion.of(replica.getVersion()).mayBeOfLease(ChunkVersion.of(replica.getPacketEpoch()));
     }
