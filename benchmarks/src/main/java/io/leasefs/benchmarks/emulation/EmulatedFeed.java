@@ -1,5 +1,6 @@
 package io.leasefs.benchmarks.emulation;
 
+import io.leasefs.protocol.wire.AllocatePipeline;
 import static java.util.Objects.requireNonNull;
 
 import io.leasefs.benchmarks.emulation.FeedProgress.Step;
@@ -81,7 +82,7 @@ final class EmulatedFeed {
         String path = directory + "/" + fileCount++ + ".ts";
         CreateFile.Builder create = CreateFile.newBuilder().setPath(path).setCreateParents(true);
         handleResult(
-                server.client.applyEdit(EditRequest.newBuilder().setCreate(create)),
+                server.client.applyEdit(MetadataRequest.newBuilder().setEdit(EditRequest.newBuilder().setCreate(create)).setFirstAllocation(AllocatePipeline.getDefaultInstance()).build()),
                 outcome -> startStream(outcome, path, firstCapacityBytes));
     }
 
@@ -90,7 +91,7 @@ final class EmulatedFeed {
         FeedEdit.Builder join = FeedEdit.newBuilder().setName(directory).setJoinFileId(lease.getFileId());
         handleResult(server.client.applyEdit(EditRequest.newBuilder().setFeed(join)), _ -> {});
         stream = new EmulatedStream(server, outcome.session(), lease, path, firstCapacityBytes, this::checkSteps);
-        stream.writeFlush();
+        stream.useFirstPipeline(outcome.firstPipeline()); stream.writeFlush();
     }
 
     private void checkSteps(EmulatedStream changedStream) {

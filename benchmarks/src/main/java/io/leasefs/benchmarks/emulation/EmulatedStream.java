@@ -30,7 +30,8 @@ final class EmulatedStream {
     /** The time in which three servers create their replicas. */
     private static final long CREATION_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-    private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final int MIN_RESERVE_COUNT = 2;
+private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** A writer asks its planner at every flush. That would take the generator half a core per 100,000 feeds. */
     private static final long PLANNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -94,7 +95,7 @@ final class EmulatedStream {
         return flushedLength < writtenLength;
     }
 
-    /** Returns whether the planner asks for no further regular reserve, and no edit is due. */
+    /** Returns whether the stream has two reserves, its planner asks for no further one now, and no edit is due. */
     boolean isSettled() {
         return hasAllReserves
                 && !isFlushPending()
@@ -102,7 +103,13 @@ final class EmulatedStream {
                 && chunks.stream().noneMatch(chunk -> chunk.isRetired);
     }
 
-    void writeFlush() {
+    /** @param pipeline came with the lease, and may have no members */
+void useFirstPipeline(Pipeline pipeline) {
+    ChunkPlacement placement = ChunkPlacement.fromPipeline(pipeline, false);
+    if (pipeline.getMembersCount() > 0 && !server.suspectStoppedMembers(placement)) { createReplicas(placement); }
+}
+
+void writeFlush() {
         writtenLength += FLUSH_BYTES;
         if (activeChunk != null && writtenLength <= limitOffset && loop.getNanoTime() < planningNanos) {
             commitFlush(activeChunk);
@@ -154,10 +161,7 @@ final class EmulatedStream {
         } else {
             sealChunks();
         }
-        logChunks();
-        if (!isAllocating && nowNanos >= retryNanos) {
-            planChunk(nowNanos);
-        }
+        if (!isAllocating && nowNanos >= retryNanos) { planChunk(nowNanos); } logChunks();
         changeListener.accept(this);
     }
 
@@ -168,7 +172,7 @@ final class EmulatedStream {
         }
         if (activeChunk == null && isFlushPending()) {
             List<EmulatedChunk> reserves = chunks.stream()
-                    .filter(chunk -> !chunk.isRetired && chunk.id.chunkIndex() < loggedChunkLimit)
+                    .filter(this::isLoggedReserve)
                     .toList();
             if (reserves.isEmpty()) {
                 return;
@@ -191,7 +195,9 @@ final class EmulatedStream {
         }
     }
 
-    private void commitFlush(EmulatedChunk chunk) {
+    private boolean isLoggedReserve(EmulatedChunk chunk) { return !chunk.isRetired && chunk.id.chunkIndex() < loggedChunkLimit && !chunk.equals(activeChunk); }
+
+private void commitFlush(EmulatedChunk chunk) {
         flushedLength = writtenLength;
         chunk.endOffset = flushedLength;
         planner.recordFlush(loop.getNanoTime(), flushedLength);
@@ -211,7 +217,7 @@ final class EmulatedStream {
                 isFlushPending() && chunks.stream().allMatch(chunk -> chunk.isRetired));
         ReservePlanner.Decision decision = planner.decideCreation(state, nowNanos);
         planningNanos = Math.min(planningNanos, decision.recheckNanos());
-        hasAllReserves = decision.action() == ReservePlanner.Action.NONE && !planner.isPaused(nowNanos);
+        hasAllReserves = decision.action() == ReservePlanner.Action.NONE && !planner.isPaused(nowNanos) && state.chunks().size() > MIN_RESERVE_COUNT;
         if (decision.action() == ReservePlanner.Action.NONE) {
             return;
         }
@@ -258,19 +264,19 @@ final class EmulatedStream {
         if (isStopped || !isAccepted || server.suspectStoppedMembers(placement)) {
             return false;
         }
-        var chunk = new EmulatedChunk(lease, nextChunkIndex++, loop.getRandom().nextLong() | 1, placement);
+        createReplicas(placement); return true; }
+
+private void createReplicas(ChunkPlacement placement) { var chunk = new EmulatedChunk(lease, nextChunkIndex++, loop.getRandom().nextLong() | 1, placement);
         chunks.add(chunk);
         server.chunkServers.createReplicas(chunk);
         loop.schedule(CREATION_NANOS, () -> {
             createdChunkLimit++;
-            advanceStream();
-        });
-        return true;
-    }
+            advanceStream(); }); }
 
-    private void logChunks() {
+    /** Unless the stream has no reserve, one edit logs a whole series of allocations. */
+private void logChunks() {
         int chunkLimit = createdChunkLimit;
-        if (isLogging || loggedChunkLimit == chunkLimit) {
+        if (isLogging || loggedChunkLimit == chunkLimit || (isAllocating && chunks.stream().anyMatch(this::isLoggedReserve))) {
             return;
         }
         AddChunks.Builder edit = AddChunks.newBuilder().setLease(lease);
@@ -282,9 +288,9 @@ final class EmulatedStream {
                         .addAllMemberStorageIds(chunk.placement.memberIds());
             }
         }
-        isLogging = true;
+        isLogging = true; long startNanos = loop.getNanoTime();
         applyEdit(EditRequest.newBuilder().setAddChunks(edit), () -> {
-            isLogging = false;
+            isLogging = false; planner.recordLeaderLatency(loop.getNanoTime(), loop.getNanoTime() - startNanos);
             loggedChunkLimit = chunkLimit;
         });
     }

@@ -1,5 +1,6 @@
 package io.leasefs.benchmarks.emulation;
 
+import com.google.common.collect.Maps;
 import com.google.common.base.Throwables;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
@@ -14,7 +15,7 @@ public final class FeedProgress {
         FLUSHED,
         /** Its previous file is closed. */
         CLOSED,
-        /** Its seals are logged, and its planner asks for no further chunk. */
+        /** Its seals are logged, it has two reserves or more, and its planner asks for no further chunk now. */
         SETTLED
     }
 
@@ -54,7 +55,11 @@ public final class FeedProgress {
         return pendingCount == 0;
     }
 
-    /** Requires {@link #isComplete}. */
+    public synchronized String describeProgress() {
+    return "steps taken %s, pending %d".formatted(Maps.transformValues(nanosByStep, LongArrayList::size), pendingCount);
+}
+
+/** Requires {@link #isComplete}. */
     public synchronized Map<Step, StepTimes> summarizeSteps() {
         Map<Step, StepTimes> timesByStep = new EnumMap<>(Step.class);
         nanosByStep.forEach((step, nanos) -> timesByStep.put(

@@ -48,7 +48,9 @@ final class ScaleCluster implements Closeable {
     private static final long HEAP_BYTES_PER_CONNECTION = 64 << 10;
 private static final long HEAP_BYTES_PER_FEED = 20 << 10;
 
-    final SyntheticNamespace namespace;
+    private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
+
+final SyntheticNamespace namespace;
     final LocalCluster processes;
     final CommandAuditor auditor;
     final EmulatedChunkServers chunkServers;
@@ -139,8 +141,15 @@ EmulatedIngestServers startFeeds(int sessionCount) throws IOException {
 
 /** Waits until the feeds have taken all steps of their last event, and no more replicas await a seal or a delete than under their steady load. */
 void waitForFeeds(EmulatedIngestServers feeds) throws IOException {
-    waitUntil(feeds.getProgress()::isComplete, "feeds have not finished their steps");
-    waitUntil(() -> chunkServers.countObsoleteReplicas() <= feedCount / 20, "replicas of sealed chunks are neither sealed nor deleted");
+    var timeSinceMessage = Stopwatch.createStarted();
+waitUntil(() -> {
+    long obsoleteCount = chunkServers.countObsoleteReplicas();
+    if (timeSinceMessage.elapsed().compareTo(PROGRESS_INTERVAL) > 0) {
+        timeSinceMessage.reset().start();
+        printProgress("%s; %d obsolete replicas".formatted(feeds.getProgress().describeProgress(), obsoleteCount));
+    }
+    return feeds.getProgress().isComplete() && obsoleteCount <= feedCount / 20;
+}, "feeds have not finished their steps, or replicas of sealed chunks are neither sealed nor deleted");
 }
 
 /** Undoes {@link ServiceProbe#failLeader}. */

@@ -142,7 +142,7 @@ private int standbyRetryFactor = STANDBY_RETRY_FACTOR;
     }
 
     /** Records how long an edit took. Reserves then leave a busy leader to the feeds whose packets wait, for a random time in proportion. */
-    void recordLeaderLatency(long nowNanos, long latencyNanos) {
+    public void recordLeaderLatency(long nowNanos, long latencyNanos) {
         if (latencyNanos > BUSY_LEADER_NANOS) {
             leaderBusyEndNanos = nowNanos
                     + random.nextLong(Math.min(POSTPONEMENT_PER_LEADER_LATENCY * latencyNanos, MAX_POSTPONEMENT_NANOS));
