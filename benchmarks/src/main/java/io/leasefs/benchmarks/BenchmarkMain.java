@@ -46,7 +46,8 @@ public final class BenchmarkMain {
                 RestartCommand.class,
                 DensityCommand.class,
                 ScaleCommand.FailoverCommand.class,
-                ScaleCommand.BackgroundCommand.class,ScaleCommand.BurstsCommand.class,
+                ScaleCommand.BackgroundCommand.class,
+                ScaleCommand.BurstsCommand.class,
                 EmulateCommand.class,
                 LeasesCommand.WritersCommand.class
             })

@@ -21,10 +21,7 @@ final class ClusterSizeOptions {
             description = "Emulated chunk servers. Default: ${DEFAULT-VALUE}.")
     int chunkServerCount = 25;
 
-    @Option(
-            names = "--leases",
-            paramLabel = "N",
-            description = "Open files. Default: ${DEFAULT-VALUE}.")
+    @Option(names = "--leases", paramLabel = "N", description = "Open files. Default: ${DEFAULT-VALUE}.")
     int leaseCount = 90;
 
     @Spec(Spec.Target.MIXEE)

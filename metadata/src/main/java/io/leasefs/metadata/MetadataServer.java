@@ -1,6 +1,5 @@
 package io.leasefs.metadata;
 
-import io.leasefs.metadata.rpc.RequestScheduler;
 import com.google.protobuf.ByteString;
 import io.leasefs.metadata.access.AccessFilter;
 import io.leasefs.metadata.access.TokenConnectionLimit;
@@ -26,6 +25,7 @@ import io.leasefs.metadata.report.ReportAcceptor;
 import io.leasefs.metadata.rpc.ClientConnection;
 import io.leasefs.metadata.rpc.Leader;
 import io.leasefs.metadata.rpc.MembershipAnnouncer;
+import io.leasefs.metadata.rpc.RequestScheduler;
 import io.leasefs.metadata.rpc.UpgradeFinalizer;
 import io.leasefs.metadata.storage.StorageManager;
 import io.leasefs.metadata.wire.Contacts;
@@ -128,7 +128,8 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
 
     /** Accepts clients and chunk servers. Must be called on the loop. */
     public void start() {
-        var membershipAnnouncer = new MembershipAnnouncer(loop, editLog); var scheduler = new RequestScheduler(loop);
+        var membershipAnnouncer = new MembershipAnnouncer(loop, editLog);
+        var scheduler = new RequestScheduler(loop, () -> leader != null && leader.isEditQueueLong());
         network.listen(
                 Protocols.METADATA,
                 () -> loop,
@@ -138,7 +139,9 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
                                 connection,
                                 editLog,
                                 refusedConnections,
-                                membershipAnnouncer, scheduler, upgradeFinalizer.trackConnection(connection),
+                                membershipAnnouncer,
+                                scheduler,
+                                upgradeFinalizer.trackConnection(connection),
                                 (request, callback) -> accessFilter.handleRequest(connection, request, callback))));
         network.listen(Protocols.REPORT, () -> loop, reportAcceptor::acceptConnection);
     }

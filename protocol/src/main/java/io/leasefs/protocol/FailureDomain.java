@@ -1,9 +1,9 @@
 package io.leasefs.protocol;
 
-import com.google.common.collect.Interners;
-import com.google.common.collect.Interner;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,14 +15,13 @@ public final class FailureDomain {
     public static final FailureDomain ROOT = new FailureDomain(ImmutableList.of());
 
     /** Placement compares dozens of domains per chunk. With one object per domain and level, they all stay in the processor's cache. */
-private static final Interner<FailureDomain> DOMAINS = Interners.newWeakInterner();
+    private static final Interner<FailureDomain> DOMAINS = Interners.newWeakInterner();
 
-private static final Interner<String> LEVELS = Interners.newWeakInterner();
-private static final Splitter LEVEL_SPLITTER = Splitter.on('/').omitEmptyStrings();
+    private static final Interner<String> LEVELS = Interners.newWeakInterner();
+    private static final Splitter LEVEL_SPLITTER = Splitter.on('/').omitEmptyStrings();
 
     private final ImmutableList<String> levels;
 
-    
     private final int hashCode;
 
     private FailureDomain(ImmutableList<String> levels) {
@@ -32,7 +31,8 @@ private static final Splitter LEVEL_SPLITTER = Splitter.on('/').omitEmptyStrings
 
     /** Accepts any text. Empty levels are ignored, so {@code /a//b/} equals {@code a/b}. */
     public static FailureDomain parse(String path) {
-        return DOMAINS.intern(new FailureDomain(LEVEL_SPLITTER.splitToStream(path).map(LEVELS::intern).collect(ImmutableList.toImmutableList())));
+        return DOMAINS.intern(new FailureDomain(
+                LEVEL_SPLITTER.splitToStream(path).map(LEVELS::intern).collect(ImmutableList.toImmutableList())));
     }
 
     /** Returns whether {@code outerPath} has at least one level, and contains {@code innerPath}. */

@@ -21,9 +21,9 @@ final class EmulatedChunk {
     volatile boolean isRetired;
 
     /** Whether the edit that ends the chunk has been sent. Confined to the loop of the stream. */
-boolean isObsolete;
+    boolean isObsolete;
 
-/** Confined to the loop of the head. */
+    /** Confined to the loop of the head. */
     long reportedFlushPoint;
 
     EmulatedChunk(FileLease lease, int chunkIndex, long pipelineId, ChunkPlacement placement) {

@@ -53,7 +53,7 @@ final class EmulatedChunkServer {
     final Network network;
     final EmulatedInventory inventory;
     final CommandObserver observer;
-final EmulatedPipelines pipelines = new EmulatedPipelines();
+    final EmulatedPipelines pipelines = new EmulatedPipelines();
     private final ChunkServerRecord registration;
     private long capacityBytes;
     private final List<EmulatedReportConnection> connections;
@@ -104,22 +104,26 @@ final EmulatedPipelines pipelines = new EmulatedPipelines();
     }
 
     /** Creates an empty replica for a writer. A stopped server stores it too, as if it had stopped directly afterwards. */
-void createReplica(EmulatedChunk chunk) {
-    pipelines.addChunk(chunk, chunk.placement.memberIds().getFirst() == registration.getStorageId());
-    changeReplica(EmulatedInventory.createReport(chunk.id, ReplicaState.UNSEALED)
-        .setVersion(chunk.lease.getEpoch()).setPipelineId(chunk.pipelineId).setHasWriterVersion(true));
-    sendChanges();
-}
+    void createReplica(EmulatedChunk chunk) {
+        pipelines.addChunk(chunk, chunk.placement.memberIds().getFirst() == registration.getStorageId());
+        changeReplica(EmulatedInventory.createReport(chunk.id, ReplicaState.UNSEALED)
+                .setVersion(chunk.lease.getEpoch())
+                .setPipelineId(chunk.pipelineId)
+                .setHasWriterVersion(true));
+        sendChanges();
+    }
 
-List<ReplicaReport> listNonCurrentReplicas() {
-    return inventory.listNonCurrentReplicas().stream().map(pipelines::addFlushedBytes).toList();
-}
+    List<ReplicaReport> listNonCurrentReplicas() {
+        return inventory.listNonCurrentReplicas().stream()
+                .map(pipelines::addFlushedBytes)
+                .toList();
+    }
 
-private ReplicaReport describeReplica(ChunkId chunkId) {
-    return pipelines.addFlushedBytes(inventory.describeReplica(chunkId));
-}
+    private ReplicaReport describeReplica(ChunkId chunkId) {
+        return pipelines.addFlushedBytes(inventory.describeReplica(chunkId));
+    }
 
-/** Makes the server report no space, so that the leader places no new replica on it. */
+    /** Makes the server report no space, so that the leader places no new replica on it. */
     void clearCapacity() {
         capacityBytes = 0;
     }
@@ -132,7 +136,9 @@ private ReplicaReport describeReplica(ChunkId chunkId) {
         }
     }
 
-    void stop() { EventLoop.Timer timer = heartbeatTimer; if (timer != null) {
+    void stop() {
+        EventLoop.Timer timer = heartbeatTimer;
+        if (timer != null) {
             timer.cancel();
             heartbeatTimer = null;
             connections.forEach(EmulatedReportConnection::disconnect);
@@ -140,7 +146,7 @@ private ReplicaReport describeReplica(ChunkId chunkId) {
     }
 
     /** Any thread may call it. */
-boolean isRunning() {
+    boolean isRunning() {
         return heartbeatTimer != null;
     }
 
@@ -229,7 +235,9 @@ boolean isRunning() {
                 .setVersion(fence.getVersion());
         if (replica.getState() == ReplicaState.UNSEALED && replica.getPipelineId() == fence.getPipelineId()) {
             activeLeases.removeIf(lease -> lease.getFileId() == fence.getFileId());
-            changeReplica(replica.toBuilder().setVersion(Math.max(replica.getVersion(), fence.getVersion())).clearHasWriterVersion());
+            changeReplica(replica.toBuilder()
+                    .setVersion(Math.max(replica.getVersion(), fence.getVersion()))
+                    .clearHasWriterVersion());
             result.setIsPresent(true)
                     .setIsContinuous(true)
                     .setIsVersionDurable(true)
@@ -262,10 +270,11 @@ boolean isRunning() {
 
     private void changeReplica(ReplicaReport.Builder replica) {
         if (replica.getState() == ReplicaState.SEALED || replica.getState() == ReplicaState.REMOVED) {
-    pipelines.removeChunk(new ChunkId(replica.getFileId(), replica.getChunkIndex()));
-}
-// A real server states in each change that it has no duplicates.
-unsentChanges.add(replica.setDuplicates(ReplicaChanges.getDefaultInstance()).build());
+            pipelines.removeChunk(new ChunkId(replica.getFileId(), replica.getChunkIndex()));
+        }
+        // A real server states in each change that it has no duplicates.
+        unsentChanges.add(
+                replica.setDuplicates(ReplicaChanges.getDefaultInstance()).build());
         inventory.putReplica(unsentChanges.getLast());
     }
 
@@ -286,9 +295,12 @@ unsentChanges.add(replica.setDuplicates(ReplicaChanges.getDefaultInstance()).bui
                 .addEpochs(lease.getEpoch())
                 .addFlushPoints(reportedFlushPoint));
         ServerHeartbeat.Builder activity = ServerHeartbeat.newBuilder().addAllActiveLeases(activeLeases);
-pipelines.addActivity(activity, flushes);
-ServerHeartbeat heartbeat = activity.setUsage(describeUsage()).setFlushes(flushes).setSealedDigest(inventory.getSealedDigest()).build();
-connections.forEach(connection -> connection.sendHeartbeat(heartbeat));
+        pipelines.addActivity(activity, flushes);
+        ServerHeartbeat heartbeat = activity.setUsage(describeUsage())
+                .setFlushes(flushes)
+                .setSealedDigest(inventory.getSealedDigest())
+                .build();
+        connections.forEach(connection -> connection.sendHeartbeat(heartbeat));
     }
 
     private ServerUsage describeUsage() {
@@ -298,7 +310,8 @@ connections.forEach(connection -> connection.sendHeartbeat(heartbeat));
                 .setCapacityBytes(capacityBytes)
                 .setUsedBytes(usedBytes)
                 .setAvailableBytes(capacityBytes - usedBytes)
-                .setReplicaCount(replicaCount).setReceivingReplicaCount(pipelines.getReplicaCount())
+                .setReplicaCount(replicaCount)
+                .setReceivingReplicaCount(pipelines.getReplicaCount())
                 .build();
     }
 }

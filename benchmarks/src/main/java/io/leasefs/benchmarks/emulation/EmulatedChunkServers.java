@@ -1,6 +1,5 @@
 package io.leasefs.benchmarks.emulation;
 
-import java.util.concurrent.atomic.LongAdder;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.credentials.NodeCredentials;
 import io.leasefs.protocol.runtime.EventLoop;
@@ -10,6 +9,7 @@ import io.leasefs.protocol.wire.AddChunk;
 import io.leasefs.protocol.wire.ReplicaState;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -83,34 +83,48 @@ public final class EmulatedChunkServers implements AutoCloseable {
     }
 
     /** Counts the replicas that {@link EmulatedIngestServers} have created, and that are neither sealed nor deleted. */
-public long countOpenReplicas() {
-    var count = new LongAdder();
-    runOnServers(0, servers.size(), server -> count.add(server.pipelines.getReplicaCount()));
-    return count.sum();
-}
-
-/** Counts those of them whose writer has sealed or abandoned the chunk, on running servers. */
-public long countObsoleteReplicas() {
-    return servers.stream().filter(EmulatedChunkServer::isRunning).mapToLong(server -> server.pipelines.obsoleteCount.get()).sum();
-}
-
-boolean isRunning(long storageId) { return getServer(storageId).isRunning(); }
-
-void createReplicas(EmulatedChunk chunk) {
-    for (long storageId : chunk.placement.memberIds()) {
-        EmulatedChunkServer server = getServer(storageId);
-        server.loop.execute(() -> server.createReplica(chunk));
+    public long countOpenReplicas() {
+        var count = new LongAdder();
+        runOnServers(0, servers.size(), server -> count.add(server.pipelines.getReplicaCount()));
+        return count.sum();
     }
-}
 
-/** Precedes the edit that ends the chunk. Idempotent. */
-void markObsolete(EmulatedChunk chunk) { if (chunk.isObsolete) { return; } chunk.isObsolete = true;
-    chunk.placement.memberIds().forEach(storageId -> getServer(storageId).pipelines.obsoleteCount.incrementAndGet());
-}
+    /** Counts those of them whose writer has sealed or abandoned the chunk, on running servers. */
+    public long countObsoleteReplicas() {
+        return servers.stream()
+                .filter(EmulatedChunkServer::isRunning)
+                .mapToLong(server -> server.pipelines.obsoleteCount.get())
+                .sum();
+    }
 
-private EmulatedChunkServer getServer(long storageId) { return servers.get(SyntheticNamespace.getServerIndex(storageId)); }
+    boolean isRunning(long storageId) {
+        return getServer(storageId).isRunning();
+    }
 
-@Override
+    void createReplicas(EmulatedChunk chunk) {
+        for (long storageId : chunk.placement.memberIds()) {
+            EmulatedChunkServer server = getServer(storageId);
+            server.loop.execute(() -> server.createReplica(chunk));
+        }
+    }
+
+    /** Precedes the edit that ends the chunk. Idempotent. */
+    void markObsolete(EmulatedChunk chunk) {
+        if (chunk.isObsolete) {
+            return;
+        }
+        chunk.isObsolete = true;
+        chunk.placement
+                .memberIds()
+                .forEach(storageId ->
+                        getServer(storageId).pipelines.obsoleteCount.incrementAndGet());
+    }
+
+    private EmulatedChunkServer getServer(long storageId) {
+        return servers.get(SyntheticNamespace.getServerIndex(storageId));
+    }
+
+    @Override
     public void close() {
         stopServers(0, servers.size());
         network.close();

@@ -1,10 +1,10 @@
 package io.leasefs.benchmarks.emulation;
 
-import io.leasefs.protocol.wire.AllocatePipeline;
 import static java.util.Objects.requireNonNull;
 
 import io.leasefs.benchmarks.emulation.FeedProgress.Step;
 import io.leasefs.client.metadata.MetadataClient;
+import io.leasefs.protocol.wire.AllocatePipeline;
 import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.FeedEdit;
@@ -82,7 +82,10 @@ final class EmulatedFeed {
         String path = directory + "/" + fileCount++ + ".ts";
         CreateFile.Builder create = CreateFile.newBuilder().setPath(path).setCreateParents(true);
         handleResult(
-                server.client.applyEdit(MetadataRequest.newBuilder().setEdit(EditRequest.newBuilder().setCreate(create)).setFirstAllocation(AllocatePipeline.getDefaultInstance()).build()),
+                server.client.applyEdit(MetadataRequest.newBuilder()
+                        .setEdit(EditRequest.newBuilder().setCreate(create))
+                        .setFirstAllocation(AllocatePipeline.getDefaultInstance())
+                        .build()),
                 outcome -> startStream(outcome, path, firstCapacityBytes));
     }
 
@@ -91,7 +94,8 @@ final class EmulatedFeed {
         FeedEdit.Builder join = FeedEdit.newBuilder().setName(directory).setJoinFileId(lease.getFileId());
         handleResult(server.client.applyEdit(EditRequest.newBuilder().setFeed(join)), _ -> {});
         stream = new EmulatedStream(server, outcome.session(), lease, path, firstCapacityBytes, this::checkSteps);
-        stream.useFirstPipeline(outcome.firstPipeline()); stream.writeFlush();
+        stream.useFirstPipeline(outcome.firstPipeline());
+        stream.writeFlush();
     }
 
     private void checkSteps(EmulatedStream changedStream) {

@@ -28,7 +28,8 @@ final class EmulatedIngestServer {
     private Set<Long> suspectIds = Set.of();
     private long tickCount;
 
-    EmulatedIngestServer(EventLoop loop, MetadataClient client, EmulatedChunkServers chunkServers, FeedProgress progress) {
+    EmulatedIngestServer(
+            EventLoop loop, MetadataClient client, EmulatedChunkServers chunkServers, FeedProgress progress) {
         this.loop = loop;
         this.client = client;
         this.chunkServers = chunkServers;

@@ -19,12 +19,14 @@ public final class EmulatedIngestServers implements AutoCloseable {
     private final FeedProgress progress = new FeedProgress();
 
     /** Creates the clients, and starts no feed. */
-    public EmulatedIngestServers(ClientConfig config, EmulatedChunkServers chunkServers, int feedCount, int sessionCount) {
+    public EmulatedIngestServers(
+            ClientConfig config, EmulatedChunkServers chunkServers, int feedCount, int sessionCount) {
         clients = new MetadataClients(
                 config, Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREAD_COUNT));
         for (int index = 0; index < sessionCount; index++) {
             ClientLoop loop = clients.selectLoop();
-            servers.add(new EmulatedIngestServer(loop.getEventLoop(), clients.createClient(loop), chunkServers, progress));
+            servers.add(
+                    new EmulatedIngestServer(loop.getEventLoop(), clients.createClient(loop), chunkServers, progress));
         }
         for (int feedIndex = 0; feedIndex < feedCount; feedIndex++) {
             servers.get(feedIndex % sessionCount).addFeed(feedIndex);

@@ -1,25 +1,25 @@
 package io.leasefs.benchmarks.emulation;
 
-import io.leasefs.protocol.wire.ReplicaReport;
 import com.google.common.collect.Lists;
-import java.util.List;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.LeaderTerm;
 import io.leasefs.protocol.wire.ReplicaChanges;
+import io.leasefs.protocol.wire.ReplicaReport;
 import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.ReportMessage;
 import io.leasefs.protocol.wire.SealedSlice;
 import io.leasefs.protocol.wire.ServerHeartbeat;
 import io.netty.buffer.ByteBuf;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An emulated chunk server's report stream to one metadata server, with a real server's timeouts. Confined to its loop. */
 final class EmulatedReportConnection implements ConnectionListener<ReportCommand> {
     private static final int MAX_UNANSWERED_HEARTBEAT_COUNT = 120;
-private static final int MAX_REPLICAS_PER_MESSAGE = 512;
+    private static final int MAX_REPLICAS_PER_MESSAGE = 512;
     private static final long MAX_RECONNECT_DELAY_NANOS = 1_000_000_000;
 
     private final EmulatedChunkServer server;
@@ -84,9 +84,12 @@ private static final int MAX_REPLICAS_PER_MESSAGE = 512;
         unansweredHeartbeatCount = 0;
         if (!hasReceived) {
             hasReceived = true;
-            for (List<ReplicaReport> replicas : Lists.partition(server.listNonCurrentReplicas(), MAX_REPLICAS_PER_MESSAGE)) {
-sendMessage(ReportMessage.newBuilder().setChanges(ReplicaChanges.newBuilder().addAllReplicas(replicas))); }
-}
+            for (List<ReplicaReport> replicas :
+                    Lists.partition(server.listNonCurrentReplicas(), MAX_REPLICAS_PER_MESSAGE)) {
+                sendMessage(ReportMessage.newBuilder()
+                        .setChanges(ReplicaChanges.newBuilder().addAllReplicas(replicas)));
+            }
+        }
         if (command.hasTerm()) {
             server.runCommand(this, command);
         }

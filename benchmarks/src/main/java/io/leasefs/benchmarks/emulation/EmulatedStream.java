@@ -31,7 +31,7 @@ final class EmulatedStream {
     private static final long CREATION_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     private static final int MIN_RESERVE_COUNT = 2;
-private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** A writer asks its planner at every flush. That would take the generator half a core per 100,000 feeds. */
     private static final long PLANNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -104,12 +104,14 @@ private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     }
 
     /** @param pipeline came with the lease, and may have no members */
-void useFirstPipeline(Pipeline pipeline) {
-    ChunkPlacement placement = ChunkPlacement.fromPipeline(pipeline, false);
-    if (pipeline.getMembersCount() > 0 && !server.suspectStoppedMembers(placement)) { createReplicas(placement); }
-}
+    void useFirstPipeline(Pipeline pipeline) {
+        ChunkPlacement placement = ChunkPlacement.fromPipeline(pipeline, false);
+        if (pipeline.getMembersCount() > 0 && !server.suspectStoppedMembers(placement)) {
+            createReplicas(placement);
+        }
+    }
 
-void writeFlush() {
+    void writeFlush() {
         writtenLength += FLUSH_BYTES;
         if (activeChunk != null && writtenLength <= limitOffset && loop.getNanoTime() < planningNanos) {
             commitFlush(activeChunk);
@@ -161,7 +163,10 @@ void writeFlush() {
         } else {
             sealChunks();
         }
-        if (!isAllocating && nowNanos >= retryNanos) { planChunk(nowNanos); } logChunks();
+        if (!isAllocating && nowNanos >= retryNanos) {
+            planChunk(nowNanos);
+        }
+        logChunks();
         changeListener.accept(this);
     }
 
@@ -171,9 +176,8 @@ void writeFlush() {
             activeChunk = null;
         }
         if (activeChunk == null && isFlushPending()) {
-            List<EmulatedChunk> reserves = chunks.stream()
-                    .filter(this::isLoggedReserve)
-                    .toList();
+            List<EmulatedChunk> reserves =
+                    chunks.stream().filter(this::isLoggedReserve).toList();
             if (reserves.isEmpty()) {
                 return;
             }
@@ -195,9 +199,11 @@ void writeFlush() {
         }
     }
 
-    private boolean isLoggedReserve(EmulatedChunk chunk) { return !chunk.isRetired && chunk.id.chunkIndex() < loggedChunkLimit && !chunk.equals(activeChunk); }
+    private boolean isLoggedReserve(EmulatedChunk chunk) {
+        return !chunk.isRetired && chunk.id.chunkIndex() < loggedChunkLimit && !chunk.equals(activeChunk);
+    }
 
-private void commitFlush(EmulatedChunk chunk) {
+    private void commitFlush(EmulatedChunk chunk) {
         flushedLength = writtenLength;
         chunk.endOffset = flushedLength;
         planner.recordFlush(loop.getNanoTime(), flushedLength);
@@ -217,7 +223,9 @@ private void commitFlush(EmulatedChunk chunk) {
                 isFlushPending() && chunks.stream().allMatch(chunk -> chunk.isRetired));
         ReservePlanner.Decision decision = planner.decideCreation(state, nowNanos);
         planningNanos = Math.min(planningNanos, decision.recheckNanos());
-        hasAllReserves = decision.action() == ReservePlanner.Action.NONE && !planner.isPaused(nowNanos) && state.chunks().size() > MIN_RESERVE_COUNT;
+        hasAllReserves = decision.action() == ReservePlanner.Action.NONE
+                && !planner.isPaused(nowNanos)
+                && state.chunks().size() > MIN_RESERVE_COUNT;
         if (decision.action() == ReservePlanner.Action.NONE) {
             return;
         }
@@ -264,19 +272,26 @@ private void commitFlush(EmulatedChunk chunk) {
         if (isStopped || !isAccepted || server.suspectStoppedMembers(placement)) {
             return false;
         }
-        createReplicas(placement); return true; }
+        createReplicas(placement);
+        return true;
+    }
 
-private void createReplicas(ChunkPlacement placement) { var chunk = new EmulatedChunk(lease, nextChunkIndex++, loop.getRandom().nextLong() | 1, placement);
+    private void createReplicas(ChunkPlacement placement) {
+        var chunk = new EmulatedChunk(lease, nextChunkIndex++, loop.getRandom().nextLong() | 1, placement);
         chunks.add(chunk);
         server.chunkServers.createReplicas(chunk);
         loop.schedule(CREATION_NANOS, () -> {
             createdChunkLimit++;
-            advanceStream(); }); }
+            advanceStream();
+        });
+    }
 
     /** Unless the stream has no reserve, one edit logs a whole series of allocations. */
-private void logChunks() {
+    private void logChunks() {
         int chunkLimit = createdChunkLimit;
-        if (isLogging || loggedChunkLimit == chunkLimit || (isAllocating && chunks.stream().anyMatch(this::isLoggedReserve))) {
+        if (isLogging
+                || loggedChunkLimit == chunkLimit
+                || (isAllocating && chunks.stream().anyMatch(this::isLoggedReserve))) {
             return;
         }
         AddChunks.Builder edit = AddChunks.newBuilder().setLease(lease);
@@ -288,9 +303,11 @@ private void logChunks() {
                         .addAllMemberStorageIds(chunk.placement.memberIds());
             }
         }
-        isLogging = true; long startNanos = loop.getNanoTime();
+        isLogging = true;
+        long startNanos = loop.getNanoTime();
         applyEdit(EditRequest.newBuilder().setAddChunks(edit), () -> {
-            isLogging = false; planner.recordLeaderLatency(loop.getNanoTime(), loop.getNanoTime() - startNanos);
+            isLogging = false;
+            planner.recordLeaderLatency(loop.getNanoTime(), loop.getNanoTime() - startNanos);
             loggedChunkLimit = chunkLimit;
         });
     }

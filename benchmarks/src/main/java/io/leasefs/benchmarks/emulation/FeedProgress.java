@@ -1,7 +1,7 @@
 package io.leasefs.benchmarks.emulation;
 
-import com.google.common.collect.Maps;
 import com.google.common.base.Throwables;
+import com.google.common.collect.Maps;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.EnumMap;
@@ -56,10 +56,11 @@ public final class FeedProgress {
     }
 
     public synchronized String describeProgress() {
-    return "steps taken %s, pending %d".formatted(Maps.transformValues(nanosByStep, LongArrayList::size), pendingCount);
-}
+        return "steps taken %s, pending %d"
+                .formatted(Maps.transformValues(nanosByStep, LongArrayList::size), pendingCount);
+    }
 
-/** Requires {@link #isComplete}. */
+    /** Requires {@link #isComplete}. */
     public synchronized Map<Step, StepTimes> summarizeSteps() {
         Map<Step, StepTimes> timesByStep = new EnumMap<>(Step.class);
         nanosByStep.forEach((step, nanos) -> timesByStep.put(

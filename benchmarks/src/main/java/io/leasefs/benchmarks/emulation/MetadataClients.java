@@ -25,11 +25,17 @@ public final class MetadataClients implements AutoCloseable {
                 .toList());
     }
 
-    ClientLoop selectLoop() { return loops.next(); }
+    ClientLoop selectLoop() {
+        return loops.next();
+    }
 
-public MetadataClient createClient() { return createClient(selectLoop()); }
+    public MetadataClient createClient() {
+        return createClient(selectLoop());
+    }
 
-MetadataClient createClient(ClientLoop loop) { return new MetadataClient(loop, network, config.metadataAddresses(), config.token(), config.operationTimeout(), _ -> {});
+    MetadataClient createClient(ClientLoop loop) {
+        return new MetadataClient(
+                loop, network, config.metadataAddresses(), config.token(), config.operationTimeout(), _ -> {});
     }
 
     @Override

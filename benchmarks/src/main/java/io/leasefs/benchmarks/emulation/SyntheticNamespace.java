@@ -34,7 +34,7 @@ public final class SyntheticNamespace {
     static final long FIRST_FILE_ID = 1024;
     static final String LIVE_PATH = "/live";
     private static final int ZONE_COUNT = 3;
-private static final int DAY_COUNT = 21;
+    private static final int DAY_COUNT = 21;
     private static final int ARCHIVE_DAY_COUNT = 5;
     private static final int HOURS_PER_DAY = 24;
     private static final List<String> HOUR_PATHS = IntStream.range(0, DAY_COUNT * HOURS_PER_DAY)
@@ -44,12 +44,15 @@ private static final int DAY_COUNT = 21;
     private final ClusterSize size;
     private final SyntheticPlacement placement;
     private final long filesPerDay;
-private final boolean hasZones;
+    private final boolean hasZones;
 
-    public SyntheticNamespace(ClusterSize size) { this(size, false); }
+    public SyntheticNamespace(ClusterSize size) {
+        this(size, false);
+    }
 
-/** @param hasZones whether the racks are in three buildings of equal size */
-public SyntheticNamespace(ClusterSize size, boolean hasZones) { this.hasZones = hasZones;
+    /** @param hasZones whether the racks are in three buildings of equal size */
+    public SyntheticNamespace(ClusterSize size, boolean hasZones) {
+        this.hasZones = hasZones;
         this.size = size;
         placement = new SyntheticPlacement(size.chunkServerCount(), hasZones);
         filesPerDay = Math.max(1, Math.ceilDiv(getClosedFileCount(), DAY_COUNT + ARCHIVE_DAY_COUNT));
@@ -64,9 +67,11 @@ public SyntheticNamespace(ClusterSize size, boolean hasZones) { this.hasZones = 
     }
 
     /** Returns the number of servers in the first building, which have the lowest indexes. */
-public int getFirstZoneSize() { return Math.ceilDiv(size.chunkServerCount(), ZONE_COUNT); }
+    public int getFirstZoneSize() {
+        return Math.ceilDiv(size.chunkServerCount(), ZONE_COUNT);
+    }
 
-public long getClosedFileCount() {
+    public long getClosedFileCount() {
         return Math.ceilDiv(size.chunkCount(), CHUNKS_PER_FILE);
     }
 
@@ -153,7 +158,9 @@ public long getClosedFileCount() {
                 .setStorageId(getStorageId(serverIndex))
                 .setName("emulated-" + serverIndex)
                 .setAddress(PortRange.LOOPBACK_HOST + ":0")
-                .setFailureDomain((hasZones ? "building-" + serverIndex * ZONE_COUNT / size.chunkServerCount() + "/" : "") + "rack-" + serverIndex / placement.getRackSize())
+                .setFailureDomain(
+                        (hasZones ? "building-" + serverIndex * ZONE_COUNT / size.chunkServerCount() + "/" : "")
+                                + "rack-" + serverIndex / placement.getRackSize())
                 .build();
     }
 }

@@ -18,15 +18,15 @@ public final class SyntheticPlacement {
 
     private final int serverCount;
     private final int rackSize;
-private final int minDistance;
+    private final int minDistance;
     private final int[] permutation;
     private final int[] inversePermutation;
 
     /** @param hasZones whether no third of the servers may hold all replicas of a chunk */
-SyntheticPlacement(int serverCount, boolean hasZones) {
+    SyntheticPlacement(int serverCount, boolean hasZones) {
         this.serverCount = serverCount;
         rackSize = Math.clamp(serverCount / MIN_RACK_COUNT, 1, MAX_RACK_SIZE);
-minDistance = hasZones ? Math.max(rackSize, Math.ceilDiv(serverCount, 6)) : rackSize;
+        minDistance = hasZones ? Math.max(rackSize, Math.ceilDiv(serverCount, 6)) : rackSize;
         permutation = IntArrays.shuffle(IntStream.range(0, serverCount).toArray(), new Random(serverCount));
         inversePermutation = new int[serverCount];
         for (int index = 0; index < serverCount; index++) {

@@ -1,8 +1,8 @@
 package io.leasefs.benchmarks.scale;
 
 import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.base.Splitter;
-import java.util.stream.Stream;
 import com.google.common.base.Stopwatch;
 import io.leasefs.benchmarks.emulation.ClusterSize;
 import io.leasefs.benchmarks.emulation.EmulatedIngestServers;
@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Measures the events that make many feeds of a {@link ScaleCluster} call the leader at once. */
@@ -25,26 +26,36 @@ public final class BurstBenchmark {
         INGEST_CRASH,
         /** A third of the chunk servers stops. */
         BUILDING_LOSS,
-        BUILDING_RETURN }
-
-public enum LeaderFault { KILL_LEADER, PAUSE_LEADER }
-
-/** An event, and a fault of the leader that follows it after a short delay. */
-public record Scenario(String name, Event event, @Nullable LeaderFault leaderFault) {
-    /** Parses a text such as {@code roll-over+kill-leader}. */
-    public static Scenario parse(String text) {
-        List<String> parts = Splitter.on('+').limit(2).splitToList(text);
-        return new Scenario(text, parseLabel(Event.values(), parts.getFirst()), parts.size() == 1 ? null : parseLabel(LeaderFault.values(), parts.getLast()));
+        BUILDING_RETURN
     }
 
-    private static <E extends Enum<E>> E parseLabel(E[] constants, String label) {
-        List<String> labels = Stream.of(constants).map(constant -> constant.name().toLowerCase(Locale.ROOT).replace('_', '-')).toList();
-        checkArgument(labels.contains(label), "expected one of %s, got '%s'", labels, label);
-        return constants[labels.indexOf(label)];
+    public enum LeaderFault {
+        KILL_LEADER,
+        PAUSE_LEADER
     }
-}
 
-/** A recovery ends sooner than a burst of all feeds, so its fault follows at once. */
+    /** An event, and a fault of the leader that follows it after a short delay. */
+    public record Scenario(
+            String name, Event event, @Nullable LeaderFault leaderFault) {
+        /** Parses a text such as {@code roll-over+kill-leader}. */
+        public static Scenario parse(String text) {
+            List<String> parts = Splitter.on('+').limit(2).splitToList(text);
+            return new Scenario(
+                    text,
+                    parseLabel(Event.values(), parts.getFirst()),
+                    parts.size() == 1 ? null : parseLabel(LeaderFault.values(), parts.getLast()));
+        }
+
+        private static <E extends Enum<E>> E parseLabel(E[] constants, String label) {
+            List<String> labels = Stream.of(constants)
+                    .map(constant -> constant.name().toLowerCase(Locale.ROOT).replace('_', '-'))
+                    .toList();
+            checkArgument(labels.contains(label), "expected one of %s, got '%s'", labels, label);
+            return constants[labels.indexOf(label)];
+        }
+    }
+
+    /** A recovery ends sooner than a burst of all feeds, so its fault follows at once. */
     private static final Duration FAULT_DELAY = Duration.ofSeconds(2);
 
     private final ScaleCluster cluster;
@@ -55,7 +66,8 @@ public record Scenario(String name, Event event, @Nullable LeaderFault leaderFau
     private int recoveredLeaseCount;
     private int crashCount;
 
-    private BurstBenchmark(ScaleCluster cluster, EmulatedIngestServers feeds, BackgroundEdits edits, Duration idleTime) {
+    private BurstBenchmark(
+            ScaleCluster cluster, EmulatedIngestServers feeds, BackgroundEdits edits, Duration idleTime) {
         this.cluster = cluster;
         this.feeds = feeds;
         this.edits = edits;
@@ -63,7 +75,7 @@ public record Scenario(String name, Event event, @Nullable LeaderFault leaderFau
         locations = new LocationChecker(cluster);
     }
 
-    /** @param idleTime the duration of {@link Event#IDLE} */
+    /** Runs the scenarios in order. {@link Event#IDLE} lasts for {@code idleTime}. */
     public static BurstReport runBenchmark(
             ClusterSize size, int sessionCount, ScaleSettings settings, List<Scenario> scenarios, Duration idleTime)
             throws IOException, InterruptedException {
@@ -82,14 +94,16 @@ public record Scenario(String name, Event event, @Nullable LeaderFault leaderFau
                     cluster.printProgress(events.getLast().formatText());
                 }
                 edits.stopAndVerify();
-                return new BurstReport(size.leaseCount(), sessionCount, openReplicaCount, events, benchmark.listErrors());
+                return new BurstReport(
+                        size.leaseCount(), sessionCount, openReplicaCount, events, benchmark.listErrors());
             }
         }
     }
 
     private BurstReport.Event runScenario(Scenario scenario) throws IOException, InterruptedException {
-        LeaderFault fault = scenario.leaderFault(); String name = scenario.name();
-Thread.sleep(idleTime.dividedBy(4));
+        LeaderFault fault = scenario.leaderFault();
+        String name = scenario.name();
+        Thread.sleep(idleTime.dividedBy(4));
         LocalNode leader = cluster.processes.waitForLeader();
         cluster.printProgress("Starting " + name + " on " + leader);
         int termCount = cluster.auditor.getTermCount();

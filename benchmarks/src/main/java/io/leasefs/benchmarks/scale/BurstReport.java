@@ -1,8 +1,8 @@
 package io.leasefs.benchmarks.scale;
 
 import io.leasefs.benchmarks.emulation.FeedProgress;
-import io.leasefs.benchmarks.namespace.EditRecorder;
 import io.leasefs.benchmarks.measurement.Report;
+import io.leasefs.benchmarks.namespace.EditRecorder;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package io.leasefs.benchmarks.scale;
 
-import io.leasefs.benchmarks.emulation.EmulatedIngestServers;
 import com.google.common.base.Stopwatch;
 import io.leasefs.benchmarks.emulation.ClusterSize;
+import io.leasefs.benchmarks.emulation.EmulatedIngestServers;
 import io.leasefs.benchmarks.emulation.SyntheticNamespace;
 import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.cluster.LocalNode;
@@ -45,21 +45,23 @@ public final class FailoverBenchmark {
     }
 
     /**
- * The optional steps.
- *
- * @param sessionCount 0 gives each lease a session of its own and no further chunks. Otherwise the leases belong to recording feeds
- * @param pauseTime for how long all metadata servers are paused after the hot failovers, or zero
- * @param fillsLog whether the log is full at the restart
- */
-public record Options(int sessionCount, Duration pauseTime, boolean fillsLog) {}
+     * The optional steps.
+     *
+     * @param sessionCount 0 gives each lease a session of its own and no further chunks. Otherwise the leases belong to recording feeds
+     * @param pauseTime for how long all metadata servers are paused after the hot failovers, or zero
+     * @param fillsLog whether the log is full at the restart
+     */
+    public record Options(int sessionCount, Duration pauseTime, boolean fillsLog) {}
 
-/** Runs all steps, with edits during the two hot failovers. */
-public static FailoverReport runBenchmark(ClusterSize size, Options options, ScaleSettings settings) throws IOException, InterruptedException {
-int sessionCount = options.sessionCount();
-int feedCount = sessionCount == 0 ? 0 : size.leaseCount();
-    int leaseCount = size.leaseCount() - feedCount + PROBE_LEASE_COUNT;
-    var namespace = new SyntheticNamespace(new ClusterSize(size.chunkCount(), size.chunkServerCount(), leaseCount), sessionCount > 0);
-try (var cluster = new ScaleCluster(namespace, settings, feedCount)) {
+    /** Runs all steps, with edits during the two hot failovers. */
+    public static FailoverReport runBenchmark(ClusterSize size, Options options, ScaleSettings settings)
+            throws IOException, InterruptedException {
+        int sessionCount = options.sessionCount();
+        int feedCount = sessionCount == 0 ? 0 : size.leaseCount();
+        int leaseCount = size.leaseCount() - feedCount + PROBE_LEASE_COUNT;
+        var namespace = new SyntheticNamespace(
+                new ClusterSize(size.chunkCount(), size.chunkServerCount(), leaseCount), sessionCount > 0);
+        try (var cluster = new ScaleCluster(namespace, settings, feedCount)) {
             cluster.printProgress("Measuring the memory of a metadata server without chunks");
             MemoryUsage emptyMemory =
                     measureEmptyCluster(new ClusterSize(0, size.chunkServerCount(), leaseCount), settings);
@@ -81,7 +83,7 @@ try (var cluster = new ScaleCluster(namespace, settings, feedCount)) {
         startWithLateServers();
         cluster.printProgress("Measuring memory");
         MemoryUsage memory = cluster.measureMemory();
-EmulatedIngestServers feeds = options.sessionCount() == 0 ? null : cluster.startFeeds(options.sessionCount());
+        EmulatedIngestServers feeds = options.sessionCount() == 0 ? null : cluster.startFeeds(options.sessionCount());
         ServiceTimes leaderKilled;
         ServiceTimes leaderPaused;
         try (var load = new BackgroundEdits(cluster, editsPerSecond)) {
@@ -90,18 +92,21 @@ EmulatedIngestServers feeds = options.sessionCount() == 0 ? null : cluster.start
             load.stopAndVerify();
         }
 
-        int expectedTermCount = EXPECTED_TERM_COUNT + (options.pauseTime().isZero() ? 0 : pauseAllServers(options.pauseTime()));
+        int expectedTermCount =
+                EXPECTED_TERM_COUNT + (options.pauseTime().isZero() ? 0 : pauseAllServers(options.pauseTime()));
 
-ColdStart coldStart = restartAllServers(options.fillsLog());
-verifyRepair();
+        ColdStart coldStart = restartAllServers(options.fillsLog());
+        verifyRepair();
 
         failOverWithAbsentServers();
-        if (feeds != null) { cluster.waitForFeeds(feeds); }
-long lostLeaseCount = cluster.countLostLeases(recoveredLeaseCount);
-List<String> errors = new ArrayList<>(locations.getErrors());
-errors.addAll(cluster.listViolations(lostLeaseCount));
+        if (feeds != null) {
+            cluster.waitForFeeds(feeds);
+        }
+        long lostLeaseCount = cluster.countLostLeases(recoveredLeaseCount);
+        List<String> errors = new ArrayList<>(locations.getErrors());
+        errors.addAll(cluster.listViolations(lostLeaseCount));
 
-double namespaceBytes = (double) (memory.getLiveBytes() - emptyMemory.getLiveBytes());
+        double namespaceBytes = (double) (memory.getLiveBytes() - emptyMemory.getLiveBytes());
         long fileCount = cluster.namespace.getClosedFileCount();
         return new FailoverReport(
                 size.chunkCount(),
@@ -110,51 +115,62 @@ double namespaceBytes = (double) (memory.getLiveBytes() - emptyMemory.getLiveByt
                 size.leaseCount(),
                 Math.max(leaderKilled.computeMaxSeconds(), leaderPaused.computeMaxSeconds()),
                 leaderKilled,
-                leaderPaused, coldStart.leaderSeconds(), coldStart.viewSeconds(),
+                leaderPaused,
+                coldStart.leaderSeconds(),
+                coldStart.viewSeconds(),
                 namespaceBytes / size.chunkCount(),
                 namespaceBytes / fileCount,
                 memory,
                 emptyMemory,
-                cluster.getHeapLimitBytes(), cluster.auditor.getPrematureCount(),
+                cluster.getHeapLimitBytes(),
+                cluster.auditor.getPrematureCount(),
                 anomalies.getRepairedCount(),
                 locations.getCheckedChunkCount(),
                 locations.getMismatchCount(),
                 cluster.auditor.getTermCount() - expectedTermCount,
                 lostLeaseCount,
-                errors); }
-
-private record ColdStart(double leaderSeconds, double viewSeconds) {}
-
-private ColdStart restartAllServers(boolean fillsLog) throws IOException, InterruptedException {
-    try (LogFill fill = fillsLog ? new LogFill(cluster) : null) {
-        cluster.printProgress("Restarting all metadata servers" + (fill == null ? "" : ", with %d MB of log".formatted(fill.getLogBytes() / 1_000_000)));
-        LocalCluster.killNodes(cluster.processes.getMetadataServers());
-        anomalies.seedAnomalies();
-        var timeSinceStart = Stopwatch.createStarted();
-        cluster.startMetadataServers();
-        cluster.getLeaderStatus();
-        double leaderSeconds = ScaleCluster.getSeconds(timeSinceStart);
-        cluster.waitForCompleteView();
-        var coldStart = new ColdStart(leaderSeconds, ScaleCluster.getSeconds(timeSinceStart));
-        cluster.printProgress("The view is complete");
-        if (fill != null) { fill.verifyAndUndoEdits(); }
-        return coldStart;
+                errors);
     }
-}
 
-/** Returns the number of elections that followed. */
-private int pauseAllServers(Duration pauseTime) throws IOException, InterruptedException {
-    cluster.printProgress("Pausing all metadata servers");
-    int termCount = cluster.auditor.getTermCount();
-    for (LocalNode node : cluster.processes.getMetadataServers()) { node.pause(); }
-    Thread.sleep(pauseTime);
-    for (LocalNode node : cluster.processes.getMetadataServers()) { node.resume(); }
-    anomalies.seedAnomalies();
-    verifyRepair();
-    return cluster.auditor.getTermCount() - termCount;
-}
+    private record ColdStart(double leaderSeconds, double viewSeconds) {}
 
-private void startWithLateServers() throws IOException, InterruptedException {
+    private ColdStart restartAllServers(boolean fillsLog) throws IOException, InterruptedException {
+        try (LogFill fill = fillsLog ? new LogFill(cluster) : null) {
+            cluster.printProgress("Restarting all metadata servers"
+                    + (fill == null ? "" : ", with %d MB of log".formatted(fill.getLogBytes() / 1_000_000)));
+            LocalCluster.killNodes(cluster.processes.getMetadataServers());
+            anomalies.seedAnomalies();
+            var timeSinceStart = Stopwatch.createStarted();
+            cluster.startMetadataServers();
+            cluster.getLeaderStatus();
+            double leaderSeconds = ScaleCluster.getSeconds(timeSinceStart);
+            cluster.waitForCompleteView();
+            var coldStart = new ColdStart(leaderSeconds, ScaleCluster.getSeconds(timeSinceStart));
+            cluster.printProgress("The view is complete");
+            if (fill != null) {
+                fill.verifyAndUndoEdits();
+            }
+            return coldStart;
+        }
+    }
+
+    /** Returns the number of elections that followed. */
+    private int pauseAllServers(Duration pauseTime) throws IOException, InterruptedException {
+        cluster.printProgress("Pausing all metadata servers");
+        int termCount = cluster.auditor.getTermCount();
+        for (LocalNode node : cluster.processes.getMetadataServers()) {
+            node.pause();
+        }
+        Thread.sleep(pauseTime);
+        for (LocalNode node : cluster.processes.getMetadataServers()) {
+            node.resume();
+        }
+        anomalies.seedAnomalies();
+        verifyRepair();
+        return cluster.auditor.getTermCount() - termCount;
+    }
+
+    private void startWithLateServers() throws IOException, InterruptedException {
         cluster.printProgress("Starting with %d late chunk servers".formatted(lateServerCount));
         anomalies.seedAnomalies();
         cluster.chunkServers.startServers(lateServerCount, serverCount);
@@ -170,10 +186,10 @@ private void startWithLateServers() throws IOException, InterruptedException {
         LocalNode leader = cluster.processes.waitForLeader();
         cluster.printProgress((isPause ? "Pausing " : "Killing ") + leader);
         ServiceProbe probe = ServiceProbe.failLeader(cluster, locations, leader, isPause, ++recoveredLeaseCount);
-anomalies.seedAnomalies();
-ServiceTimes times = probe.waitForService();
-cluster.restoreNode(leader, isPause);
-verifyRepair();
+        anomalies.seedAnomalies();
+        ServiceTimes times = probe.waitForService();
+        cluster.restoreNode(leader, isPause);
+        verifyRepair();
         return times;
     }
 

@@ -5,9 +5,9 @@ import io.leasefs.benchmarks.namespace.EditLoad;
 import io.leasefs.benchmarks.store.LeaseFsStore;
 import io.leasefs.metadata.config.MetadataNodeConfig;
 import io.leasefs.metadata.raft.LogLimits;
+import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataServerStatus;
-import io.leasefs.protocol.wire.Empty;
 import java.io.Closeable;
 import java.io.IOException;
 
@@ -31,22 +31,35 @@ final class LogFill implements Closeable {
         load = new EditLoad(store, DIRECTORY, CLIENT_COUNT, FILE_COUNT);
         load.addExistingFiles(store.getBlockingClient().listDirectory(SyntheticNamespace.ARCHIVE_PATH));
         long thresholdBytes = LogLimits.fromImageThreshold(MetadataNodeConfig.DEFAULT_IMAGE_THRESHOLD_BYTES)
-                .scaleToImage(fetchStatus(cluster).getImageBytes()).imageThresholdBytes();
+                .scaleToImage(fetchStatus(cluster).getImageBytes())
+                .imageThresholdBytes();
         load.startLoad(EDITS_PER_SECOND, (_, _) -> {});
-        cluster.waitUntil(() -> fetchStatus(cluster).getLogBytes() >= THRESHOLD_SHARE * thresholdBytes, "the log is not full");
+        cluster.waitUntil(
+                () -> fetchStatus(cluster).getLogBytes() >= THRESHOLD_SHARE * thresholdBytes, "the log is not full");
         load.stopLoad();
         logBytes = fetchStatus(cluster).getLogBytes();
     }
 
-    long getLogBytes() { return logBytes; }
+    long getLogBytes() {
+        return logBytes;
+    }
 
     /** Throws unless the effect of every edit is still there, and gives the renamed files their names back. */
-    void verifyAndUndoEdits() throws IOException, InterruptedException { load.verifyAndDeleteFiles(); }
+    void verifyAndUndoEdits() throws IOException, InterruptedException {
+        load.verifyAndDeleteFiles();
+    }
 
     @Override
-    public void close() throws IOException { load.close(); store.close(); }
+    public void close() throws IOException {
+        load.close();
+        store.close();
+    }
 
     private static MetadataServerStatus fetchStatus(ScaleCluster cluster) throws IOException {
-        return cluster.callLeader(MetadataRequest.newBuilder().setGetStatus(Empty.getDefaultInstance()).setIsServerStatusOnly(true)).getClusterStatus().getServer();
+        return cluster.callLeader(MetadataRequest.newBuilder()
+                        .setGetStatus(Empty.getDefaultInstance())
+                        .setIsServerStatusOnly(true))
+                .getClusterStatus()
+                .getServer();
     }
 }

@@ -15,7 +15,8 @@ final class LoopTimes {
 
     LoopTimes(List<LocalNode> nodes) throws IOException {
         for (LocalNode node : nodes) {
-            try (Stream<Path> threads = Files.list(Path.of("/proc/" + node.findPid().orElseThrow() + "/task"))) {
+            try (Stream<Path> threads =
+                    Files.list(Path.of("/proc/" + node.findPid().orElseThrow() + "/task"))) {
                 for (Path thread : threads.toList()) {
                     if (readIfPresent(thread.resolve("comm")).startsWith("metadata-loop")) {
                         startNanosByThread.put(thread, readCpuNanos(thread));

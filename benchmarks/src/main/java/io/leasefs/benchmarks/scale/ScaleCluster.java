@@ -1,13 +1,12 @@
 package io.leasefs.benchmarks.scale;
 
-import io.leasefs.benchmarks.emulation.EmulatedIngestServers;
-import java.util.ArrayList;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
 import com.sun.management.OperatingSystemMXBean;
 import io.leasefs.benchmarks.emulation.ClusterSize;
 import io.leasefs.benchmarks.emulation.EmulatedChunkServers;
+import io.leasefs.benchmarks.emulation.EmulatedIngestServers;
 import io.leasefs.benchmarks.emulation.MetadataClients;
 import io.leasefs.benchmarks.emulation.SyntheticImage;
 import io.leasefs.benchmarks.emulation.SyntheticNamespace;
@@ -32,6 +31,7 @@ import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -46,11 +46,11 @@ final class ScaleCluster implements Closeable {
     private static final long BASE_HEAP_BYTES = 512 << 20;
     private static final long HEAP_BYTES_PER_CHUNK = 36;
     private static final long HEAP_BYTES_PER_CONNECTION = 64 << 10;
-private static final long HEAP_BYTES_PER_FEED = 20 << 10;
+    private static final long HEAP_BYTES_PER_FEED = 20 << 10;
 
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
 
-final SyntheticNamespace namespace;
+    final SyntheticNamespace namespace;
     final LocalCluster processes;
     final CommandAuditor auditor;
     final EmulatedChunkServers chunkServers;
@@ -58,7 +58,7 @@ final SyntheticNamespace namespace;
     final MetadataClient client;
     private final Closer resources = Closer.create();
     private final Duration timeout;
-private final int feedCount;
+    private final int feedCount;
     private final Stopwatch runTime = Stopwatch.createStarted();
 
     /** A condition that is polled. */
@@ -67,11 +67,12 @@ private final int feedCount;
     }
 
     /**
- * Generates the stored state in a temporary directory, and starts nothing.
- *
- * @param feedCount the feeds that {@link #startFeeds} adds to the leases of {@code namespace}
- */
-ScaleCluster(SyntheticNamespace namespace, ScaleSettings settings, int feedCount) throws IOException { this.feedCount = feedCount;
+     * Generates the stored state in a temporary directory, and starts nothing.
+     *
+     * @param feedCount the feeds that {@link #startFeeds} adds to the leases of {@code namespace}
+     */
+    ScaleCluster(SyntheticNamespace namespace, ScaleSettings settings, int feedCount) throws IOException {
+        this.feedCount = feedCount;
         this.namespace = namespace;
         timeout = Duration.ofMinutes(2).plusSeconds(namespace.getSize().chunkCount() / 1_000_000 + feedCount / 1000);
         checkMemory();
@@ -104,7 +105,8 @@ ScaleCluster(SyntheticNamespace namespace, ScaleSettings settings, int feedCount
     long getHeapLimitBytes() {
         ClusterSize size = namespace.getSize();
         return BASE_HEAP_BYTES
-                + HEAP_BYTES_PER_CHUNK * size.chunkCount() + HEAP_BYTES_PER_FEED * feedCount
+                + HEAP_BYTES_PER_CHUNK * size.chunkCount()
+                + HEAP_BYTES_PER_FEED * feedCount
                 + HEAP_BYTES_PER_CONNECTION * (size.chunkServerCount() + size.leaseCount());
     }
 
@@ -129,57 +131,64 @@ ScaleCluster(SyntheticNamespace namespace, ScaleSettings settings, int feedCount
     }
 
     /** Starts the feeds in {@code sessionCount} sessions, and waits until each has its reserves. */
-EmulatedIngestServers startFeeds(int sessionCount) throws IOException {
-    printProgress("Starting %d feeds in %d sessions".formatted(feedCount, sessionCount));
-    var feeds = new EmulatedIngestServers(clientConfig, chunkServers, feedCount, sessionCount);
-    resources.register(feeds::close);
-    feeds.startFeeds();
-    waitForFeeds(feeds);
-    printProgress("The feeds have %d open replicas".formatted(chunkServers.countOpenReplicas()));
-    return feeds;
-}
-
-/** Waits until the feeds have taken all steps of their last event, and no more replicas await a seal or a delete than under their steady load. */
-void waitForFeeds(EmulatedIngestServers feeds) throws IOException {
-    var timeSinceMessage = Stopwatch.createStarted();
-waitUntil(() -> {
-    long obsoleteCount = chunkServers.countObsoleteReplicas();
-    if (timeSinceMessage.elapsed().compareTo(PROGRESS_INTERVAL) > 0) {
-        timeSinceMessage.reset().start();
-        printProgress("%s; %d obsolete replicas".formatted(feeds.getProgress().describeProgress(), obsoleteCount));
+    EmulatedIngestServers startFeeds(int sessionCount) throws IOException {
+        printProgress("Starting %d feeds in %d sessions".formatted(feedCount, sessionCount));
+        var feeds = new EmulatedIngestServers(clientConfig, chunkServers, feedCount, sessionCount);
+        resources.register(feeds::close);
+        feeds.startFeeds();
+        waitForFeeds(feeds);
+        printProgress("The feeds have %d open replicas".formatted(chunkServers.countOpenReplicas()));
+        return feeds;
     }
-    return feeds.getProgress().isComplete() && obsoleteCount <= feedCount / 20;
-}, "feeds have not finished their steps, or replicas of sealed chunks are neither sealed nor deleted");
-}
 
-/** Undoes {@link ServiceProbe#failLeader}. */
-void restoreNode(LocalNode node, boolean isPaused) throws IOException {
-    if (isPaused) {
-        node.resume();
-    } else {
-        node.kill();
-        processes.startNode(node);
+    /** Waits until the feeds have taken all steps of their last event, and no more replicas await a seal or a delete than under their steady load. */
+    void waitForFeeds(EmulatedIngestServers feeds) throws IOException {
+        var timeSinceMessage = Stopwatch.createStarted();
+        waitUntil(
+                () -> {
+                    long obsoleteCount = chunkServers.countObsoleteReplicas();
+                    if (timeSinceMessage.elapsed().compareTo(PROGRESS_INTERVAL) > 0) {
+                        timeSinceMessage.reset().start();
+                        printProgress("%s; %d obsolete replicas"
+                                .formatted(feeds.getProgress().describeProgress(), obsoleteCount));
+                    }
+                    return feeds.getProgress().isComplete() && obsoleteCount <= feedCount / 20;
+                },
+                "feeds have not finished their steps, or replicas of sealed chunks are neither sealed nor deleted");
     }
-}
 
-/** Requires that only the writers and feeds have open files. The benchmark has revoked {@code recoveredLeaseCount} leases. */
-long countLostLeases(int recoveredLeaseCount) throws IOException {
-    ClusterStatus status = getLeaderStatus();
-    return namespace.getSize().leaseCount() + feedCount - recoveredLeaseCount - status.getOpenFileCount() + status.getStorage().getRecoveringFileCount();
-}
-
-List<String> listViolations(long lostLeaseCount) {
-    List<String> errors = new ArrayList<>();
-    if (auditor.getPrematureCount() != 0) {
-        errors.add(auditor.getPrematureCount() + " deletes and copies were issued before the view was complete");
+    /** Undoes {@link ServiceProbe#failLeader}. */
+    void restoreNode(LocalNode node, boolean isPaused) throws IOException {
+        if (isPaused) {
+            node.resume();
+        } else {
+            node.kill();
+            processes.startNode(node);
+        }
     }
-    if (lostLeaseCount != 0) {
-        errors.add(lostLeaseCount + " leases of live writers were recovered");
-    }
-    return errors;
-}
 
-/** Returns a builder for a {@code leasefs} command that is a client of this cluster. */
+    /** Requires that only the writers and feeds have open files. The benchmark has revoked {@code recoveredLeaseCount} leases. */
+    long countLostLeases(int recoveredLeaseCount) throws IOException {
+        ClusterStatus status = getLeaderStatus();
+        return namespace.getSize().leaseCount()
+                + feedCount
+                - recoveredLeaseCount
+                - status.getOpenFileCount()
+                + status.getStorage().getRecoveringFileCount();
+    }
+
+    List<String> listViolations(long lostLeaseCount) {
+        List<String> errors = new ArrayList<>();
+        if (auditor.getPrematureCount() != 0) {
+            errors.add(auditor.getPrematureCount() + " deletes and copies were issued before the view was complete");
+        }
+        if (lostLeaseCount != 0) {
+            errors.add(lostLeaseCount + " leases of live writers were recovered");
+        }
+        return errors;
+    }
+
+    /** Returns a builder for a {@code leasefs} command that is a client of this cluster. */
     ProcessBuilder createCommand(String... arguments) {
         ProcessBuilder builder = Launcher.createProcessBuilder(
                 "--config", processes.getClientConfigFile().toString());

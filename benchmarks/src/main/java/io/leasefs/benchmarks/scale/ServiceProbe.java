@@ -1,8 +1,8 @@
 package io.leasefs.benchmarks.scale;
 
-import io.leasefs.cli.cluster.LocalNode;
 import com.google.common.base.Stopwatch;
 import io.leasefs.benchmarks.emulation.SyntheticNamespace;
+import io.leasefs.cli.cluster.LocalNode;
 import io.leasefs.client.metadata.MetadataClient;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.AllocatePipeline;
@@ -35,18 +35,21 @@ final class ServiceProbe {
     private record TimedResult<T>(T value, double seconds) {}
 
     /** Pauses or kills {@code leader}, and sends the requests. Lease 0 allocates, and the lease {@code recoveredLeaseIndex} is recovered. */
-static ServiceProbe failLeader(ScaleCluster cluster, LocationChecker locations, LocalNode leader, boolean isPause, int recoveredLeaseIndex) throws IOException {
-    var timeSinceFault = Stopwatch.createStarted();
-    if (isPause) {
-        leader.pause();
-    } else {
-        // LocalNode.kill returns only when the kernel has freed the whole heap.
-        ProcessHandle.of(leader.findPid().orElseThrow()).orElseThrow().destroyForcibly();
+    static ServiceProbe failLeader(
+            ScaleCluster cluster, LocationChecker locations, LocalNode leader, boolean isPause, int recoveredLeaseIndex)
+            throws IOException {
+        var timeSinceFault = Stopwatch.createStarted();
+        if (isPause) {
+            leader.pause();
+        } else {
+            // LocalNode.kill returns only when the kernel has freed the whole heap.
+            ProcessHandle.of(leader.findPid().orElseThrow()).orElseThrow().destroyForcibly();
+        }
+        return new ServiceProbe(cluster, locations, timeSinceFault, recoveredLeaseIndex);
     }
-    return new ServiceProbe(cluster, locations, timeSinceFault, recoveredLeaseIndex);
-}
 
-    private ServiceProbe(ScaleCluster cluster, LocationChecker locations, Stopwatch timeSinceFault, int recoveredLeaseIndex) {
+    private ServiceProbe(
+            ScaleCluster cluster, LocationChecker locations, Stopwatch timeSinceFault, int recoveredLeaseIndex) {
         this.cluster = cluster;
         this.locations = locations;
         this.timeSinceFault = timeSinceFault;

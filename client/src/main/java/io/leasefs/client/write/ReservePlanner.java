@@ -39,9 +39,8 @@ public final class ReservePlanner {
     /** Without a suspect, a refused standby means that a zone is down or too small, which lasts. */
     private static final int STANDBY_RETRY_FACTOR = 4;
 
-/** The factor doubles while the refusals last. 100,000 feeds would otherwise request 25,000 standbys per second from the leader. */
-private static final int MAX_STANDBY_RETRY_FACTOR = 32;
-
+    /** The factor doubles while the refusals last. 100,000 feeds would otherwise request 25,000 standbys per second from the leader. */
+    private static final int MAX_STANDBY_RETRY_FACTOR = 32;
 
     public enum Action {
         NONE,
@@ -105,7 +104,7 @@ private static final int MAX_STANDBY_RETRY_FACTOR = 32;
     private long standbyRetryNanos = Long.MIN_VALUE;
     private long resumeNanos = Long.MIN_VALUE;
     private long leaderBusyEndNanos = Long.MIN_VALUE;
-private int standbyRetryFactor = STANDBY_RETRY_FACTOR;
+    private int standbyRetryFactor = STANDBY_RETRY_FACTOR;
 
     public ReservePlanner(long chunkSizeBytes, RandomGenerator random) {
         this.chunkSizeBytes = chunkSizeBytes;
@@ -196,7 +195,9 @@ private int standbyRetryFactor = STANDBY_RETRY_FACTOR;
         if (state.isUrgent && lacksTarget) {
             return new Decision(Action.SEEK_ALTERNATIVE, recheckNanos);
         }
-        if (nowNanos >= standbyRetryNanos && !refusedZones.isEmpty()) { refusedZones.clear(); standbyRetryFactor = Math.min(MAX_STANDBY_RETRY_FACTOR, 2 * standbyRetryFactor);
+        if (nowNanos >= standbyRetryNanos && !refusedZones.isEmpty()) {
+            refusedZones.clear();
+            standbyRetryFactor = Math.min(MAX_STANDBY_RETRY_FACTOR, 2 * standbyRetryFactor);
         }
         List<String> commonZones = listCommonZones(state);
         if (!commonZones.isEmpty()) {
@@ -242,7 +243,11 @@ private int standbyRetryFactor = STANDBY_RETRY_FACTOR;
                 && Collections.disjoint(candidate.memberIds(), state.suspectIds);
         if (!isStandby) {
             refusedZones.add(omittedZone);
-            standbyRetryNanos = nowNanos + drawDelayNanos() * standbyRetryFactor / (state.suspectIds.isEmpty() ? 1 : STANDBY_RETRY_FACTOR); } else { standbyRetryFactor = STANDBY_RETRY_FACTOR; }
+            standbyRetryNanos = nowNanos
+                    + drawDelayNanos() * standbyRetryFactor / (state.suspectIds.isEmpty() ? 1 : STANDBY_RETRY_FACTOR);
+        } else {
+            standbyRetryFactor = STANDBY_RETRY_FACTOR;
+        }
         return isStandby;
     }
 

@@ -1,6 +1,5 @@
 package io.leasefs.client.write;
 
-import java.time.Duration;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import io.leasefs.client.write.ReservePlanner.Action;
 import io.leasefs.client.write.ReservePlanner.Chunk;
 import io.leasefs.client.write.ReservePlanner.State;
 import io.leasefs.protocol.Protocols;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -168,19 +168,19 @@ class ReservePlannerTest {
     }
 
     @Test
-void seeksStandbysRarelyWhileRefusalsLast() {
-    State state = createState("*123abc 456abc 123abc ~134ac ~124ab", -1, true, false);
-    int requestCount = 0;
-    for (long nowNanos = 0; nowNanos < Duration.ofMinutes(10).toNanos(); requestCount++) {
-        assertThat(planner.decideCreation(state, nowNanos).action()).isEqualTo(Action.SEEK_STANDBY);
-        planner.isStandby(state, parseChunk("123abc").placement(), "a", nowNanos);
-        nowNanos = planner.decideCreation(state, nowNanos).recheckNanos();
+    void seeksStandbysRarelyWhileRefusalsLast() {
+        State state = createState("*123abc 456abc 123abc ~134ac ~124ab", -1, true, false);
+        int requestCount = 0;
+        for (long nowNanos = 0; nowNanos < Duration.ofMinutes(10).toNanos(); requestCount++) {
+            assertThat(planner.decideCreation(state, nowNanos).action()).isEqualTo(Action.SEEK_STANDBY);
+            planner.isStandby(state, parseChunk("123abc").placement(), "a", nowNanos);
+            nowNanos = planner.decideCreation(state, nowNanos).recheckNanos();
+        }
+
+        assertThat(requestCount).isBetween(25, 80);
     }
 
-    assertThat(requestCount).isBetween(25, 80);
-}
-
-@Test
+    @Test
     void createsOnlyUrgentChunksJustAfterLossOfZone() {
         State state = createState("*235bc", -1, true, false);
         planner.recordZoneLoss(0);

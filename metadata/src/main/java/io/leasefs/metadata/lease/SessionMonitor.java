@@ -44,10 +44,10 @@ public final class SessionMonitor {
     private final LongOpenHashSet searchingSessionIds;
 
     /** The sessions that were renewed at the clock reading {@code renewalTickNanos}. */
-private LongOpenHashSet renewedSessionIds = new LongOpenHashSet();
+    private LongOpenHashSet renewedSessionIds = new LongOpenHashSet();
 
-private long renewalTickNanos;
-private long expiryStartNanos;
+    private long renewalTickNanos;
+    private long expiryStartNanos;
 
     public SessionMonitor(SessionTable sessions, LeaseClock clock, EditBatcher editBatcher, Duration leaseTimeout) {
         this.sessions = sessions;
@@ -56,7 +56,8 @@ private long expiryStartNanos;
         this.timeoutNanos = leaseTimeout.toNanos();
         renewAllSessions();
         deadlinesByTimeout.values().forEach(deadlines -> absentSessionIds.addAll(deadlines.keySet()));
-        searchingSessionIds = absentSessionIds.clone(); renewedSessionIds.clear();
+        searchingSessionIds = absentSessionIds.clone();
+        renewedSessionIds.clear();
     }
 
     /** Renews a session whose own client has reached this leader. */
@@ -66,13 +67,15 @@ private long expiryStartNanos;
     }
 
     /** Returns whether {@link #renewSession} has run for this session since the clock last advanced. */
-public boolean isRenewedInTick(long sessionId) {
-    return renewalTickNanos == clock.getNanos() && renewedSessionIds.contains(sessionId);
-}
+    public boolean isRenewedInTick(long sessionId) {
+        return renewalTickNanos == clock.getNanos() && renewedSessionIds.contains(sessionId);
+    }
 
-public boolean hasSearchingSession() { return !searchingSessionIds.isEmpty(); }
+    public boolean hasSearchingSession() {
+        return !searchingSessionIds.isEmpty();
+    }
 
-public boolean isSearchingForLeader(long sessionId) {
+    public boolean isSearchingForLeader(long sessionId) {
         return searchingSessionIds.contains(sessionId);
     }
 
@@ -84,9 +87,12 @@ public boolean isSearchingForLeader(long sessionId) {
         if (!sessions.hasSession(sessionId)) {
             return;
         }
-        if (renewalTickNanos != clock.getNanos()) { renewalTickNanos = clock.getNanos(); renewedSessionIds = new LongOpenHashSet(); }
-renewedSessionIds.add(sessionId);
-long sessionTimeoutNanos =
+        if (renewalTickNanos != clock.getNanos()) {
+            renewalTickNanos = clock.getNanos();
+            renewedSessionIds = new LongOpenHashSet();
+        }
+        renewedSessionIds.add(sessionId);
+        long sessionTimeoutNanos =
                 Math.max(timeoutNanos, MILLISECONDS.toNanos(sessions.getLeaseTimeoutMillis(sessionId)));
         Long2LongLinkedOpenHashMap deadlinesBySessionId =
                 deadlinesByTimeout.computeIfAbsent(sessionTimeoutNanos, _ -> new Long2LongLinkedOpenHashMap());
@@ -123,7 +129,8 @@ long sessionTimeoutNanos =
                 && !deadlinesBySessionId.isEmpty()
                 && deadlinesBySessionId.get(deadlinesBySessionId.firstLongKey()) <= clock.getNanos()) {
             long sessionId = deadlinesBySessionId.firstLongKey();
-            deadlinesBySessionId.removeFirstLong(); searchingSessionIds.remove(sessionId);
+            deadlinesBySessionId.removeFirstLong();
+            searchingSessionIds.remove(sessionId);
             if (sessions.hasSession(sessionId)) {
                 expiredCount++;
                 editBatcher.proposeEdit(

@@ -1,8 +1,5 @@
 package io.leasefs.metadata.lifecycle;
 
-import io.leasefs.protocol.wire.MetadataResponse;
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import io.leasefs.metadata.work.PacedWork;
 import static java.util.Objects.requireNonNull;
 
 import io.leasefs.metadata.log.EditBatcher;
@@ -13,7 +10,10 @@ import io.leasefs.metadata.report.FlushTracker;
 import io.leasefs.metadata.report.FlushTracker.History;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.RecordGrowth;
+import io.leasefs.metadata.work.PacedWork;
 import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.wire.MetadataResponse;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.concurrent.TimeUnit;
 
 /** Logs which open files have been flushed, as heartbeats report it, in one edit per interval for all {@link GrowingFiles}. */
@@ -21,19 +21,19 @@ public final class GrowthRecorder {
     private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     /** Bounds the time to apply an edit. The scan continues once that edit is applied. */
-private static final int MAX_CHANGE_COUNT = 1000;
+    private static final int MAX_CHANGE_COUNT = 1000;
 
-private final EventLoop loop;
+    private final EventLoop loop;
     private final MetadataState state;
     private final FlushTracker flushes;
     private final EditBatcher editBatcher;
     private final PacedWork fileVisits;
-private RecordGrowth.Builder changes = RecordGrowth.newBuilder();
-private long[] fileIds = LongArrays.EMPTY_ARRAY;
-private int visitedCount;
-private boolean hasGrowth;
-private long scanStartNanoTime;
-private long nextScanNanoTime;
+    private RecordGrowth.Builder changes = RecordGrowth.newBuilder();
+    private long[] fileIds = LongArrays.EMPTY_ARRAY;
+    private int visitedCount;
+    private boolean hasGrowth;
+    private long scanStartNanoTime;
+    private long nextScanNanoTime;
 
     /** The log has every flush that was reported before this time. */
     private long loggedNanoTime;
@@ -45,7 +45,8 @@ private long nextScanNanoTime;
         this.loop = loop;
         this.state = state;
         this.flushes = flushes;
-        this.editBatcher = editBatcher; fileVisits = new PacedWork(loop, this::visitFiles);
+        this.editBatcher = editBatcher;
+        fileVisits = new PacedWork(loop, this::visitFiles);
         nextScanNanoTime = loop.getNanoTime() + INTERVAL_NANOS;
     }
 
@@ -55,50 +56,56 @@ private long nextScanNanoTime;
             return;
         }
         isScanning = true;
-scanStartNanoTime = nanoTime;
-nextScanNanoTime = nanoTime + INTERVAL_NANOS;
-fileIds = state.getOpenFiles().listAllFileIds();
-visitedCount = 0;
-hasGrowth = false;
-fileVisits.handleItems(Integer.MAX_VALUE);
-}
+        scanStartNanoTime = nanoTime;
+        nextScanNanoTime = nanoTime + INTERVAL_NANOS;
+        fileIds = state.getOpenFiles().listAllFileIds();
+        visitedCount = 0;
+        hasGrowth = false;
+        fileVisits.handleItems(Integer.MAX_VALUE);
+    }
 
-public void close() { fileVisits.cancelItems(); }
+    public void close() {
+        fileVisits.cancelItems();
+    }
 
-/** Returns false once it has proposed an edit or ended the scan. */
-private boolean visitFiles(int fileCount) {
-    for (int count = 0; count < fileCount && visitedCount < fileIds.length; count++) {
-        long fileId = fileIds[visitedCount++];
-        boolean hasGrown = hasGrown(fileId);
-        hasGrowth |= hasGrown;
-        if (hasGrown && !state.getGrowingFiles().isGrowing(fileId)) {
-            changes.addStartedFileIds(fileId);
-        } else if (!hasGrown && state.getGrowingFiles().isGrowing(fileId)) {
-            changes.addStoppedFileIds(fileId);
+    /** Returns false once it has proposed an edit or ended the scan. */
+    private boolean visitFiles(int fileCount) {
+        for (int count = 0; count < fileCount && visitedCount < fileIds.length; count++) {
+            long fileId = fileIds[visitedCount++];
+            boolean hasGrown = hasGrown(fileId);
+            hasGrowth |= hasGrown;
+            if (hasGrown && !state.getGrowingFiles().isGrowing(fileId)) {
+                changes.addStartedFileIds(fileId);
+            } else if (!hasGrown && state.getGrowingFiles().isGrowing(fileId)) {
+                changes.addStoppedFileIds(fileId);
+            }
+        }
+        int changeCount = changes.getStartedFileIdsCount() + changes.getStoppedFileIdsCount();
+        if (visitedCount < fileIds.length && changeCount < MAX_CHANGE_COUNT) {
+            return true;
+        }
+        if (hasGrowth || changeCount > 0) {
+            editBatcher.proposeEdit(Edit.newBuilder().setRecordGrowth(changes).build(), this::continueScan);
+            changes = RecordGrowth.newBuilder();
+        } else {
+            isScanning = false;
+        }
+        return false;
+    }
+
+    private void continueScan(MetadataResponse response) {
+        if (response.hasFailure()) {
+            isScanning = false;
+        } else if (visitedCount < fileIds.length) {
+            fileVisits.handleItems(Integer.MAX_VALUE);
+        } else {
+            isScanning = false;
+            loggedNanoTime = scanStartNanoTime;
+            hasLogged = true;
         }
     }
-    int changeCount = changes.getStartedFileIdsCount() + changes.getStoppedFileIdsCount();
-    if (visitedCount < fileIds.length && changeCount < MAX_CHANGE_COUNT) { return true; }
-    if (hasGrowth || changeCount > 0) {
-        editBatcher.proposeEdit(Edit.newBuilder().setRecordGrowth(changes).build(), this::continueScan);
-        changes = RecordGrowth.newBuilder();
-    } else { isScanning = false; }
-    return false;
-}
 
-private void continueScan(MetadataResponse response) {
-    if (response.hasFailure()) {
-        isScanning = false;
-    } else if (visitedCount < fileIds.length) {
-        fileVisits.handleItems(Integer.MAX_VALUE);
-    } else {
-        isScanning = false;
-        loggedNanoTime = scanStartNanoTime;
-        hasLogged = true;
-    }
-}
-
-/** A new leader does not know which flushes its predecessor has logged, and so compares their times with the file's. */
+    /** A new leader does not know which flushes its predecessor has logged, and so compares their times with the file's. */
     private boolean hasGrown(long fileId) {
         History history = flushes.findHistory(fileId);
         if (history == null || history.isLowerBound()) {
@@ -108,7 +115,8 @@ private void continueScan(MetadataResponse response) {
         if (hasLogged) {
             return flushNanoTime - loggedNanoTime >= 0;
         }
-        long flushTimeMillis = loop.getWallClockMillis() - TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - flushNanoTime);
+        long flushTimeMillis =
+                loop.getWallClockMillis() - TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - flushNanoTime);
         return flushTimeMillis
                 > state.getGrowingFiles()
                         .getModificationTimeMillis(

@@ -11,7 +11,6 @@ import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.FeedEdit;
 import io.leasefs.protocol.wire.MetadataResponse;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -31,12 +30,12 @@ public final class EditBatcher {
     private static final int MAX_UNPACED_ENTRIES = 2;
 
     private static final long ENTRY_INTERVAL_NANOS = 1_000_000;
-    
-/** The entries in flight are applied before any later edit, so they hold only about 3,000 edits. */
-private static final int MAX_ENTRY_BYTES = 32 << 10;
+
+    /** The entries in flight are applied before any later edit, so they hold only about 3,000 edits. */
+    private static final int MAX_ENTRY_BYTES = 32 << 10;
 
     /** Beyond it, each session may queue one edit, up to twice this size. */
-private static final int MAX_QUEUED_BYTES = 16 << 20;
+    private static final int MAX_QUEUED_BYTES = 16 << 20;
 
     /** Charged per edit beside its size, so that the byte limits bound the number of edits too. */
     private static final int EDIT_OVERHEAD_BYTES = 64;
@@ -89,8 +88,12 @@ private static final int MAX_QUEUED_BYTES = 16 << 20;
     /** Calls back exactly once, never inline. After NOT_LEADER or UNAVAILABLE the edit may still commit. */
     public void proposeEdit(Edit edit, Consumer<MetadataResponse> callback) {
         // The end of a session follows its queued edits.
-long sessionId = edit.hasEndSessionId() ? edit.getEndSessionId() : edit.getClientEdit().getSessionId();
-if (isClosed || queuedBytes > 2 * MAX_QUEUED_BYTES || (queuedBytes > MAX_QUEUED_BYTES && queue.hasProposals(sessionId))) {
+        long sessionId = edit.hasEndSessionId()
+                ? edit.getEndSessionId()
+                : edit.getClientEdit().getSessionId();
+        if (isClosed
+                || queuedBytes > 2 * MAX_QUEUED_BYTES
+                || (queuedBytes > MAX_QUEUED_BYTES && queue.hasProposals(sessionId))) {
             MetadataResponse response = isClosed ? Responses.NOT_LEADER : Responses.OVERLOADED;
             loop.execute(() -> callback.accept(response));
             return;
@@ -108,11 +111,20 @@ if (isClosed || queuedBytes > 2 * MAX_QUEUED_BYTES || (queuedBytes > MAX_QUEUED_
     }
 
     /** Returns whether more edits wait than the next entry can take. */
-public boolean hasBacklog() { return queuedBytes > MAX_ENTRY_BYTES; }
+    public boolean hasBacklog() {
+        return queuedBytes > MAX_ENTRY_BYTES;
+    }
 
-/** Returns whether an attempt of {@code request} is queued or in flight. It searches all waiting edits. */
+    /** Returns whether the waiting edits can replace all entries in flight twice, so that further ones add no throughput. */
+    public boolean isQueueLong() {
+        return queuedBytes > 2 * MAX_ENTRIES_IN_FLIGHT * MAX_ENTRY_BYTES;
+    }
+
+    /** Returns whether an attempt of {@code request} is queued or in flight. It searches all waiting edits. */
     public boolean isPending(EditRequest request) {
-        return Stream.concat(queue.streamProposals(), entriesInFlight.values().stream().flatMap(List::stream))
+        return Stream.concat(
+                        queue.streamProposals(),
+                        entriesInFlight.values().stream().flatMap(List::stream))
                 .map(proposal -> proposal.edit().getClientEdit())
                 .anyMatch(edit ->
                         edit.getRequestId() == request.getRequestId() && edit.getSessionId() == request.getSessionId());

@@ -21,14 +21,18 @@ final class ProposalQueue<T> {
     }
 
     boolean hasProposals(long sessionId) {
-        return sessionId == LEADER_SESSION_ID ? !leaderProposals.isEmpty() : proposalsBySessionId.containsKey(sessionId);
+        return sessionId == LEADER_SESSION_ID
+                ? !leaderProposals.isEmpty()
+                : proposalsBySessionId.containsKey(sessionId);
     }
 
     void addProposal(long sessionId, T proposal) {
         if (sessionId == LEADER_SESSION_ID) {
             leaderProposals.add(proposal);
         } else {
-            proposalsBySessionId.computeIfAbsent(sessionId, _ -> new ArrayDeque<>(4)).add(proposal);
+            proposalsBySessionId
+                    .computeIfAbsent(sessionId, _ -> new ArrayDeque<>(4))
+                    .add(proposal);
         }
     }
 
@@ -47,7 +51,8 @@ final class ProposalQueue<T> {
     }
 
     Stream<T> streamProposals() {
-        return Stream.concat(leaderProposals.stream(), proposalsBySessionId.values().stream().flatMap(ArrayDeque::stream));
+        return Stream.concat(
+                leaderProposals.stream(), proposalsBySessionId.values().stream().flatMap(ArrayDeque::stream));
     }
 
     void clear() {

@@ -1,10 +1,9 @@
 package io.leasefs.metadata.namespace;
 
-import com.google.common.collect.Iterators;
-import java.util.Iterator;
 import static io.leasefs.protocol.wire.ErrorCode.NO_SPACE;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import io.leasefs.metadata.wire.FeedRecord;
 import io.leasefs.protocol.FilePath;
@@ -14,6 +13,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -54,11 +54,14 @@ public final class FeedTable {
                 && (feed.getHasEndedAbnormally() || feed.getIsSeries() || feed.getHasSourceEnded());
     }
 
-    /** Returns all feeds in name order. */
     /** The table must not change while the iterator is used. */
-public Iterator<FeedRecord> iterateFeedsAfter(String name) { return Iterators.unmodifiableIterator(feedsByName.tailMap(name, false).values().iterator()); }
+    public Iterator<FeedRecord> iterateFeedsAfter(String name) {
+        return Iterators.unmodifiableIterator(
+                feedsByName.tailMap(name, false).values().iterator());
+    }
 
-public Collection<FeedRecord> getFeeds() {
+    /** Returns all feeds in name order. */
+    public Collection<FeedRecord> getFeeds() {
         return Collections.unmodifiableCollection(feedsByName.values());
     }
 

@@ -1,13 +1,11 @@
 package io.leasefs.metadata.namespace;
 
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import io.leasefs.metadata.wire.ImageHeader;
 import io.leasefs.metadata.wire.RecordGrowth;
-import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
-import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,9 +79,13 @@ public final class GrowingFiles implements StateListener {
     }
 
     /** Sorted, so that all members write equal images. */
-private long[] listFileIds() { long[] sortedIds = fileIds.toLongArray(); LongArrays.radixSort(sortedIds); return sortedIds; }
+    private long[] listFileIds() {
+        long[] sortedIds = fileIds.toLongArray();
+        LongArrays.radixSort(sortedIds);
+        return sortedIds;
+    }
 
-private void stopGrowth(long fileId) {
+    private void stopGrowth(long fileId) {
         if (isGrowing(fileId) && namespace.findInode(fileId) instanceof FileInode file) {
             namespace.putFile(
                     file.withContent(getModificationTimeMillis(file), file.flushPoint(), file.extents(), file.lease()));

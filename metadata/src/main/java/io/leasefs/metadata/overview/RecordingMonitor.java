@@ -1,8 +1,5 @@
 package io.leasefs.metadata.overview;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
-import io.leasefs.metadata.work.PacedWork;
 import static io.leasefs.metadata.alert.Alerts.createAlert;
 import static io.leasefs.metadata.alert.Alerts.joinNames;
 import static io.leasefs.protocol.wire.RecordingStatus.State.ENDED;
@@ -15,7 +12,9 @@ import static io.leasefs.protocol.wire.RecordingStatus.State.RECOVERING;
 import static io.leasefs.protocol.wire.RecordingStatus.State.SOURCE_ENDED;
 import static io.leasefs.protocol.wire.RecordingStatus.State.STALLED;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.ListMultimap;
 import io.leasefs.metadata.alert.AlertKind;
 import io.leasefs.metadata.namespace.FeedTable;
 import io.leasefs.metadata.namespace.FileInode;
@@ -24,6 +23,7 @@ import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.report.FlushTracker;
 import io.leasefs.metadata.report.FlushTracker.History;
 import io.leasefs.metadata.wire.FeedRecord;
+import io.leasefs.metadata.work.PacedWork;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.CreateFile;
@@ -31,13 +31,11 @@ import io.leasefs.protocol.wire.FeedAlert;
 import io.leasefs.protocol.wire.RecordingProblem;
 import io.leasefs.protocol.wire.RecordingStatus;
 import io.leasefs.protocol.wire.RecordingStatus.State;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -50,111 +48,132 @@ public final class RecordingMonitor {
     private static final long SUMMARY_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int MAX_NAMED_COUNT = 10;
 
-/** With more open files and feeds, a pass at once would delay edits for over 10 ms. */
-private static final int MAX_INLINE_RECORDING_COUNT = 4096;
+    /** With more open files and feeds, a pass at once would delay edits for over 10 ms. */
+    private static final int MAX_INLINE_RECORDING_COUNT = 4096;
 
-/** Keeps the passes in the background at a few percent of the loop's time. */
-private static final long PASS_INTERVAL_NANOS_PER_RECORDING = 25_000;
-
+    /** Keeps the passes in the background at a few percent of the loop's time. */
+    private static final long PASS_INTERVAL_NANOS_PER_RECORDING = 25_000;
 
     private final EventLoop loop;
     private final MetadataState state;
     private final FlushTracker flushes;
     private final PacedWork backgroundVisits;
-private @Nullable Pass backgroundPass;
-private @Nullable ClusterStatus summary;
+    private @Nullable Pass backgroundPass;
+    private @Nullable ClusterStatus summary;
     private long summaryNanoTime;
 
     public RecordingMonitor(EventLoop loop, MetadataState state, FlushTracker flushes) {
         this.loop = loop;
         this.state = state;
-        this.flushes = flushes; backgroundVisits = new PacedWork(loop, this::continueBackgroundPass);
+        this.flushes = flushes;
+        backgroundVisits = new PacedWork(loop, this::continueBackgroundPass);
     }
 
     /**
- * Returns the {@code recording_problems} and the recorders' {@code alerts}. Status requests share one pass per second. With
- * many recordings they get the result of the last pass in the background, which is a few seconds old.
- */
-public ClusterStatus summarizeProblems() {
-    if (summary == null || (countRecordings() <= MAX_INLINE_RECORDING_COUNT && loop.getNanoTime() - summaryNanoTime >= SUMMARY_LIFETIME_NANOS)) {
-        var pass = new Pass();
-        pass.visitRecordings(Integer.MAX_VALUE);
-        return storeSummary(pass);
-    }
-    return summary;
-}
-
-/** Runs on followers too, so that a new leader has a summary. */
-public void runPeriodicWork() {
-    int recordingCount = countRecordings();
-    if (backgroundPass == null && recordingCount > MAX_INLINE_RECORDING_COUNT
-            && (summary == null || loop.getNanoTime() - summaryNanoTime >= Math.max(SUMMARY_LIFETIME_NANOS, PASS_INTERVAL_NANOS_PER_RECORDING * recordingCount))) {
-        backgroundPass = new Pass();
-        backgroundVisits.handleItems(Integer.MAX_VALUE);
-    }
-}
-
-public void close() { backgroundVisits.cancelItems(); }
-
-private int countRecordings() { return state.getOpenFiles().getOpenFileCount() + state.getFeeds().getFeeds().size(); }
-
-private boolean continueBackgroundPass(int recordingCount) {
-    Pass pass = Objects.requireNonNull(backgroundPass);
-    if (pass.visitRecordings(recordingCount)) { return true; }
-    storeSummary(pass);
-    backgroundPass = null;
-    return false;
-}
-
-private ClusterStatus storeSummary(Pass pass) {
-    summary = pass.createSummary();
-    summaryNanoTime = loop.getNanoTime();
-    return summary;
-}
-
-/** One visit of each open file, and then of each feed. The state may change between two steps. */
-private final class Pass {
-    private final long[] fileIds = state.getOpenFiles().listAllFileIds();
-    private final EnumMap<State, RecordingProblem.Builder> problems = new EnumMap<>(State.class);
-    private final ListMultimap<FeedAlert.Kind, String> alertsByKind = ArrayListMultimap.create();
-    private int visitedFileCount;
-    private String lastFeedName = "";
-
-    /** Returns whether recordings remain. */
-    boolean visitRecordings(int maxCount) {
-        int count = 0;
-        for (; count < maxCount && visitedFileCount < fileIds.length; count++) {
-            FileInode file = state.getNamespace().findFile(fileIds[visitedFileCount++]);
-            if (file != null && file.isOpen()) { addProblem(problems, judgeFile(file), () -> describePath(file)); }
+     * Returns the {@code recording_problems} and the recorders' {@code alerts}. Status requests share one pass per second. With
+     * many recordings they get the result of the last pass in the background, which is a few seconds old.
+     */
+    public ClusterStatus summarizeProblems() {
+        if (summary == null
+                || (countRecordings() <= MAX_INLINE_RECORDING_COUNT
+                        && loop.getNanoTime() - summaryNanoTime >= SUMMARY_LIFETIME_NANOS)) {
+            var pass = new Pass();
+            pass.visitRecordings(Integer.MAX_VALUE);
+            return storeSummary(pass);
         }
-        Iterator<FeedRecord> feeds = state.getFeeds().iterateFeedsAfter(lastFeedName);
-        for (; count < maxCount && feeds.hasNext(); count++) {
-            FeedRecord feed = feeds.next();
-            lastFeedName = feed.getName();
-            addProblem(problems, judgeFeed(feed), () -> describePath(feed));
-            feed.getAlertsList().forEach(alert -> alertsByKind.put(alert.getKind(), feed.getName() + " (" + alert.getMessage() + ")"));
-        }
-        return visitedFileCount < fileIds.length || feeds.hasNext();
+        return summary;
     }
 
-    ClusterStatus createSummary() {
-        ClusterStatus.Builder status = ClusterStatus.newBuilder();
-        problems.values().forEach(status::addRecordingProblems);
-        if (alertsByKind.containsKey(FeedAlert.Kind.UNPLAYABLE)) {
-            status.addAlerts(createAlert(AlertKind.FEED_UNPLAYABLE,
-                "These feeds store files that will not play: " + joinNames(alertsByKind.get(FeedAlert.Kind.UNPLAYABLE)) + ".",
-                "Change the encoder's options as the message says, and restart it."));
+    /** Runs on followers too, so that a new leader has a summary. */
+    public void runPeriodicWork() {
+        int recordingCount = countRecordings();
+        if (backgroundPass == null
+                && recordingCount > MAX_INLINE_RECORDING_COUNT
+                && (summary == null
+                        || loop.getNanoTime() - summaryNanoTime
+                                >= Math.max(
+                                        SUMMARY_LIFETIME_NANOS, PASS_INTERVAL_NANOS_PER_RECORDING * recordingCount))) {
+            backgroundPass = new Pass();
+            backgroundVisits.handleItems(Integer.MAX_VALUE);
         }
-        if (alertsByKind.containsKey(FeedAlert.Kind.UNPARSED_INPUT)) {
-            status.addAlerts(createAlert(AlertKind.FEED_UNPARSED_INPUT,
-                "These feeds have stored input that does not parse: " + joinNames(alertsByKind.get(FeedAlert.Kind.UNPARSED_INPUT)) + ".",
-                "Check the source and the `.unparsed` files, then run `leasefs admin dismiss-feeds PATH`."));
-        }
-        return status.build();
     }
-}
 
-/** Describes each recording that exists now when the iterator reaches it. Other work may run between two steps. */
+    public void close() {
+        backgroundVisits.cancelItems();
+    }
+
+    private int countRecordings() {
+        return state.getOpenFiles().getOpenFileCount()
+                + state.getFeeds().getFeeds().size();
+    }
+
+    private boolean continueBackgroundPass(int recordingCount) {
+        Pass pass = Objects.requireNonNull(backgroundPass);
+        if (pass.visitRecordings(recordingCount)) {
+            return true;
+        }
+        storeSummary(pass);
+        backgroundPass = null;
+        return false;
+    }
+
+    private ClusterStatus storeSummary(Pass pass) {
+        summary = pass.createSummary();
+        summaryNanoTime = loop.getNanoTime();
+        return summary;
+    }
+
+    /** One visit of each open file, and then of each feed. The state may change between two steps. */
+    private final class Pass {
+        private final long[] fileIds = state.getOpenFiles().listAllFileIds();
+        private final EnumMap<State, RecordingProblem.Builder> problems = new EnumMap<>(State.class);
+        private final ListMultimap<FeedAlert.Kind, String> alertsByKind = ArrayListMultimap.create();
+        private int visitedFileCount;
+        private String lastFeedName = "";
+
+        /** Returns whether recordings remain. */
+        boolean visitRecordings(int maxCount) {
+            int count = 0;
+            for (; count < maxCount && visitedFileCount < fileIds.length; count++) {
+                FileInode file = state.getNamespace().findFile(fileIds[visitedFileCount++]);
+                if (file != null && file.isOpen()) {
+                    addProblem(problems, judgeFile(file), () -> describePath(file));
+                }
+            }
+            Iterator<FeedRecord> feeds = state.getFeeds().iterateFeedsAfter(lastFeedName);
+            for (; count < maxCount && feeds.hasNext(); count++) {
+                FeedRecord feed = feeds.next();
+                lastFeedName = feed.getName();
+                addProblem(problems, judgeFeed(feed), () -> describePath(feed));
+                feed.getAlertsList()
+                        .forEach(alert ->
+                                alertsByKind.put(alert.getKind(), feed.getName() + " (" + alert.getMessage() + ")"));
+            }
+            return visitedFileCount < fileIds.length || feeds.hasNext();
+        }
+
+        ClusterStatus createSummary() {
+            ClusterStatus.Builder status = ClusterStatus.newBuilder();
+            problems.values().forEach(status::addRecordingProblems);
+            if (alertsByKind.containsKey(FeedAlert.Kind.UNPLAYABLE)) {
+                status.addAlerts(createAlert(
+                        AlertKind.FEED_UNPLAYABLE,
+                        "These feeds store files that will not play: "
+                                + joinNames(alertsByKind.get(FeedAlert.Kind.UNPLAYABLE)) + ".",
+                        "Change the encoder's options as the message says, and restart it."));
+            }
+            if (alertsByKind.containsKey(FeedAlert.Kind.UNPARSED_INPUT)) {
+                status.addAlerts(createAlert(
+                        AlertKind.FEED_UNPARSED_INPUT,
+                        "These feeds have stored input that does not parse: "
+                                + joinNames(alertsByKind.get(FeedAlert.Kind.UNPARSED_INPUT)) + ".",
+                        "Check the source and the `.unparsed` files, then run `leasefs admin dismiss-feeds PATH`."));
+            }
+            return status.build();
+        }
+    }
+
+    /** Describes each recording that exists now when the iterator reaches it. Other work may run between two steps. */
     Iterator<RecordingStatus> iterateRecordings() {
         List<String> endedNames = state.getFeeds().getFeeds().stream()
                 .filter(feed -> feed.getOpenFileIdsCount() == 0)

@@ -43,9 +43,11 @@ final class CandidatePool<C extends PlacementCandidate> {
         zones = groupCandidates(candidate -> topology.getZone(candidate.getFailureDomain()));
     }
 
-    int getZoneCount() { return zones.size(); }
+    int getZoneCount() {
+        return zones.size();
+    }
 
-private List<List<C>> groupCandidates(Function<C, FailureDomain> domainFunction) {
+    private List<List<C>> groupCandidates(Function<C, FailureDomain> domainFunction) {
         return List.copyOf(candidates.stream()
                 .collect(Collectors.groupingBy(domainFunction, LinkedHashMap::new, Collectors.toList()))
                 .values());
@@ -53,11 +55,13 @@ private List<List<C>> groupCandidates(Function<C, FailureDomain> domainFunction)
 
     /** Returns a server with a low penalty, or null if every sampled server is {@link #EXCLUDED}. */
     @Nullable
-    C selectCandidate(RandomGenerator random, ToIntFunction<C> penaltyFunction) { return selectCandidate(random, penaltyFunction, 0); }
+    C selectCandidate(RandomGenerator random, ToIntFunction<C> penaltyFunction) {
+        return selectCandidate(random, penaltyFunction, 0);
+    }
 
-/** Like {@link #selectCandidate(RandomGenerator, ToIntFunction)}, if no server can have less than {@code minPenalty}. */
-@Nullable
-C selectCandidate(RandomGenerator random, ToIntFunction<C> penaltyFunction, int minPenalty) {
+    /** Like {@link #selectCandidate(RandomGenerator, ToIntFunction)}, if no server can have less than {@code minPenalty}. */
+    @Nullable
+    C selectCandidate(RandomGenerator random, ToIntFunction<C> penaltyFunction, int minPenalty) {
         C best = null;
         int bestPenalty = EXCLUDED;
         int minPenaltyCount = 0;

@@ -104,19 +104,27 @@ final class PipelineConstraints {
     }
 
     /** Returns the penalty that every replica set has, if only {@code usableZoneCount} zones have a candidate. */
-int computeMinSetPenalty(int usableZoneCount) {
-    if (!topology.hasSetsInAllZones()) { return 0; }
-    if (usableZoneCount < Protocols.REPLICA_COUNT) { return (Protocols.REPLICA_COUNT - usableZoneCount) * ABSENT_PENALTY; }
-    return omittedZone == null ? 0 : OMITTED_ZONE_PENALTY;
-}
+    int computeMinSetPenalty(int usableZoneCount) {
+        if (!topology.hasSetsInAllZones()) {
+            return 0;
+        }
+        if (usableZoneCount < Protocols.REPLICA_COUNT) {
+            return (Protocols.REPLICA_COUNT - usableZoneCount) * ABSENT_PENALTY;
+        }
+        return omittedZone == null ? 0 : OMITTED_ZONE_PENALTY;
+    }
 
-/** Returns the penalty that every further member has once {@code memberCount} are selected, likewise. */
-int computeMinMemberPenalty(int usableZoneCount, int memberCount) {
-    int allowedZoneCount = usableZoneCount - (omittedZone == null ? 0 : 1);
-    return topology.hasSetsInAllZones() && memberCount >= Protocols.REPLICA_COUNT - 1 && allowedZoneCount < Protocols.REPLICA_COUNT ? ZONE_IN_PIPELINE_PENALTY : 0;
-}
+    /** Returns the penalty that every further member has once {@code memberCount} are selected, likewise. */
+    int computeMinMemberPenalty(int usableZoneCount, int memberCount) {
+        int allowedZoneCount = usableZoneCount - (omittedZone == null ? 0 : 1);
+        return topology.hasSetsInAllZones()
+                        && memberCount >= Protocols.REPLICA_COUNT - 1
+                        && allowedZoneCount < Protocols.REPLICA_COUNT
+                ? ZONE_IN_PIPELINE_PENALTY
+                : 0;
+    }
 
-/** Returns the part of the penalty that does not depend on the other members. */
+    /** Returns the part of the penalty that does not depend on the other members. */
     int computeServerPenalty(PlacementCandidate candidate) {
         long storageId = candidate.getStorageId();
         FailureDomain rack = candidate.getFailureDomain();

@@ -75,8 +75,11 @@ public final class ReplicaPlacer<C extends PlacementCandidate> {
     /** Returns the head, middle and tail of a writer's next pipeline. Requires {@link #canPlacePipeline}. */
     public List<C> placePipeline(AllocatePipeline request, long wallClockMillis, RandomGenerator random) {
         // With two zones left, a pipeline that spans both can omit neither, and the search for one would be exhaustive.
-boolean ignoresOmittedZone = !request.getOmittedZone().isEmpty() && topology.hasSetsInAllZones() && pool.getZoneCount() < Protocols.REPLICA_COUNT;
-var constraints = new PipelineConstraints(ignoresOmittedZone ? request.toBuilder().clearOmittedZone().build() : request, topology);
+        boolean ignoresOmittedZone = !request.getOmittedZone().isEmpty()
+                && topology.hasSetsInAllZones()
+                && pool.getZoneCount() < Protocols.REPLICA_COUNT;
+        var constraints = new PipelineConstraints(
+                ignoresOmittedZone ? request.toBuilder().clearOmittedZone().build() : request, topology);
         return setPlacer == null
                 ? placeOnAnyServers(request, constraints, wallClockMillis, random)
                 : placeOnSet(setPlacer, request, constraints, wallClockMillis, random);
@@ -103,10 +106,12 @@ var constraints = new PipelineConstraints(ignoresOmittedZone ? request.toBuilder
                 random,
                 candidate -> constraints.computeServerPenalty(candidate)
                         | (sets.isInAnySet(candidate) ? 0 : PipelineConstraints.PREFERENCE_PENALTIES)));
-        List<C> members = sets.selectMembers(anchor, constraints, constraints.computeMinSetPenalty(pool.getZoneCount()), wallClockMillis, random);
+        List<C> members = sets.selectMembers(
+                anchor, constraints, constraints.computeMinSetPenalty(pool.getZoneCount()), wallClockMillis, random);
         ToIntFunction<C> penaltyFunction = candidate -> constraints.computePenalty(candidate, members);
         while (members.size() < Protocols.REPLICA_COUNT) {
-            C anyMember = requireNonNull(pool.selectCandidate(random, penaltyFunction, constraints.computeMinMemberPenalty(pool.getZoneCount(), members.size())));
+            C anyMember = requireNonNull(pool.selectCandidate(
+                    random, penaltyFunction, constraints.computeMinMemberPenalty(pool.getZoneCount(), members.size())));
             int maxPenalty = penaltyFunction.applyAsInt(anyMember) | PipelineConstraints.PREFERENCE_PENALTIES;
             C substitute = members.isEmpty()
                     ? null

@@ -64,7 +64,9 @@ final class SetPlacer<C extends PlacementCandidate> {
      * Returns the members of the best set that contains {@code anchor}, without those that a writer should not use. The
      * best set has the lowest penalty, is active, and has the least loaded busiest member. No set can have less than {@code minPenalty}.
      */
-    List<C> selectMembers(C anchor, PipelineConstraints constraints, int minPenalty, long wallClockMillis, RandomGenerator random) { int[] setIndexes = sets.getSetIndexes(anchor.getStorageId());
+    List<C> selectMembers(
+            C anchor, PipelineConstraints constraints, int minPenalty, long wallClockMillis, RandomGenerator random) {
+        int[] setIndexes = sets.getSetIndexes(anchor.getStorageId());
         long period = wallClockMillis / PERIOD_MILLIS;
         int startIndex = random.nextInt(Math.max(1, setIndexes.length));
         int bestSetIndex = -1;

@@ -35,7 +35,7 @@ public final class Topology {
     private final boolean hasNestedDomains;
     private final boolean requiresDistinctZones;
     private final boolean canOmitZone;
-private final boolean hasSetsInAllZones;
+    private final boolean hasSetsInAllZones;
 
     public Topology(Collection<ChunkServerRecord> servers) {
         Map<String, FailureDomain> domainsByPath = new HashMap<>();
@@ -60,7 +60,8 @@ private final boolean hasSetsInAllZones;
                 weightsByZone.merge(getZone(getDomain(server.getStorageId())), (long) getDiskCount(server), Long::sum));
         hasSeveralDomains = weightsByZone.size() > 1;
         hasNestedDomains = domains.stream().anyMatch(domain -> domain.getDepth() > zoneDepth);
-        requiresDistinctZones = hasNestedDomains && allowsDistinctZones(weightsByZone.values()); hasSetsInAllZones = requiresDistinctZones && weightsByZone.size() == Protocols.REPLICA_COUNT;
+        requiresDistinctZones = hasNestedDomains && allowsDistinctZones(weightsByZone.values());
+        hasSetsInAllZones = requiresDistinctZones && weightsByZone.size() == Protocols.REPLICA_COUNT;
         canOmitZone = hasNestedDomains
                 && expectedDomains.stream().map(this::getZone).distinct().count() >= Protocols.REPLICA_COUNT;
     }
@@ -146,9 +147,11 @@ private final boolean hasSetsInAllZones;
     }
 
     /** Returns whether every replica set has a member in every zone. */
-boolean hasSetsInAllZones() { return hasSetsInAllZones; }
+    boolean hasSetsInAllZones() {
+        return hasSetsInAllZones;
+    }
 
-/** Returns whether one zone has all of {@code servers}. */
+    /** Returns whether one zone has all of {@code servers}. */
     public boolean isInOneZone(List<? extends PlacementCandidate> servers) {
         return servers.isEmpty() || countInZone(servers, servers.getFirst().getFailureDomain()) == servers.size();
     }

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * and on the lease clock otherwise. The files of one step share their fence messages and their log entry.
  */
 public final class RecoveryManager implements StuckFiles {
-    private static final int MAX_FILES_PER_STEP = 256;
+    private static final int MAX_FILES_PER_STEP = 16;
     private static final int MAX_POLLED_FILES_PER_TICK = 2048;
     private static final int MAX_ALERT_COUNT = 20;
 

@@ -28,15 +28,14 @@ import java.util.function.BooleanSupplier;
  * chunk is deleted unless three others are confirmed in this term.
  */
 final class ChunkReconciler {
-/** When the replicas of an empty chunk get their seals. Each depends on no other replica of that chunk. */
-enum EmptySeals {
-    AT_ONCE,
-    /** With their servers' next messages. */
-    DEFERRED,
-    /** Not in this call, because it follows the answer to one seal, and the others are in transit. */
-    OMITTED
-}
-
+    /** When the replicas of an empty chunk get their seals. Each depends on no other replica of that chunk. */
+    enum EmptySeals {
+        AT_ONCE,
+        /** With their servers' next messages. */
+        DEFERRED,
+        /** Not in this call, because it follows the answer to one seal, and the others are in transit. */
+        OMITTED
+    }
 
     private final LeaderScope scope;
     private final BooleanSupplier isViewComplete;
@@ -66,9 +65,11 @@ enum EmptySeals {
     }
 
     /** @param mayCopy true only for calls in the order of the repair queue, so that fewest replicas go first */
-    void reconcileChunk(ChunkId chunkId, boolean mayCopy) { reconcileChunk(chunkId, mayCopy, EmptySeals.AT_ONCE); }
+    void reconcileChunk(ChunkId chunkId, boolean mayCopy) {
+        reconcileChunk(chunkId, mayCopy, EmptySeals.AT_ONCE);
+    }
 
-void reconcileChunk(ChunkId chunkId, boolean mayCopy, EmptySeals emptySeals) {
+    void reconcileChunk(ChunkId chunkId, boolean mayCopy, EmptySeals emptySeals) {
         ChunkReplicas replicas = scope.replicas().getReplicas(chunkId);
         FileInode file = scope.state().getNamespace().findFile(chunkId.fileId());
         List<TrackedReplica> unknownReplicas = List.of();
@@ -87,7 +88,9 @@ void reconcileChunk(ChunkId chunkId, boolean mayCopy, EmptySeals emptySeals) {
         } else if (file.isChunkSealed(chunkId.chunkIndex())) {
             var chunk = new SealedChunkState(scope.term().getGeneration(), file, chunkId.chunkIndex(), replicas);
             unknownReplicas = chunk.unknownReplicas;
-            if (chunk.requiredCount > 0 || emptySeals != EmptySeals.OMITTED) { sealReplicas(chunkId, chunk, chunk.requiredCount == 0 && emptySeals == EmptySeals.DEFERRED); }
+            if (chunk.requiredCount > 0 || emptySeals != EmptySeals.OMITTED) {
+                sealReplicas(chunkId, chunk, chunk.requiredCount == 0 && emptySeals == EmptySeals.DEFERRED);
+            }
             if (isViewComplete.getAsBoolean()) {
                 removeExcessReplicas(chunkId, chunk);
                 copyPlanner.updateQueue(chunkId, chunk, mayCopy);
@@ -187,15 +190,18 @@ void reconcileChunk(ChunkId chunkId, boolean mayCopy, EmptySeals emptySeals) {
     private void sealReplicas(ChunkId chunkId, SealedChunkState chunk, boolean isDeferred) {
         for (TrackedReplica replica : chunk.unsealedReplicas) {
             if (retention.maySeal(chunk, replica)) {
-                sendSeal(replica.stream(), chunkId, chunk, SourceRetention.findRedundantEnd(chunk, replica), isDeferred);
+                sendSeal(
+                        replica.stream(), chunkId, chunk, SourceRetention.findRedundantEnd(chunk, replica), isDeferred);
             }
         }
         // These seals cut nothing. They make a server report its replica's version, or promote its duplicate.
         chunk.unclassifiedHolders.forEach(holder -> sendSeal(holder, chunkId, chunk, chunk.endOffset, false));
-        chunk.listDisplacedReplicas().forEach(replica -> sendSeal(replica.stream(), chunkId, chunk, chunk.endOffset, false));
+        chunk.listDisplacedReplicas()
+                .forEach(replica -> sendSeal(replica.stream(), chunkId, chunk, chunk.endOffset, false));
     }
 
-    private void sendSeal(ReportStream stream, ChunkId chunkId, SealedChunkState chunk, long redundantEndOffset, boolean isDeferred) {
+    private void sendSeal(
+            ReportStream stream, ChunkId chunkId, SealedChunkState chunk, long redundantEndOffset, boolean isDeferred) {
         if (stream.isResponsive()) {
             SealReplica.Builder seal = SealReplica.newBuilder()
                     .setFileId(chunkId.fileId())
@@ -204,7 +210,11 @@ void reconcileChunk(ChunkId chunkId, boolean mayCopy, EmptySeals emptySeals) {
                     .setStartOffset(chunk.startOffset)
                     .setEndOffset(chunk.endOffset)
                     .setReportedEndOffset(redundantEndOffset);
-if (isDeferred) { scope.commands().addDeferredCommand(stream, command -> command.addSeals(seal)); } else { scope.commands().addCommand(stream, command -> command.addSeals(seal)); }
+            if (isDeferred) {
+                scope.commands().addDeferredCommand(stream, command -> command.addSeals(seal));
+            } else {
+                scope.commands().addCommand(stream, command -> command.addSeals(seal));
+            }
         }
     }
 

@@ -1,12 +1,12 @@
 package io.leasefs.metadata.repair;
 
-import io.leasefs.metadata.repair.ChunkReconciler.EmptySeals;
-import io.leasefs.metadata.namespace.FileInode;
 import static io.leasefs.metadata.alert.Alerts.createAlert;
 
 import io.leasefs.metadata.alert.AlertKind;
 import io.leasefs.metadata.alert.Alerts;
+import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.Namespace;
+import io.leasefs.metadata.repair.ChunkReconciler.EmptySeals;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.LocationSweeper;
 import io.leasefs.metadata.report.ReportStream;
@@ -33,11 +33,11 @@ public final class RepairManager implements LocationSweeper.FindingListener {
     private static final int QUEUE_LEVEL_CAPACITY = 1 << 16;
     private static final int MAX_CHANGED_CHUNKS = 1 << 18;
     private static final int MAX_CHANGED_CHUNKS_PER_STEP = 256;
-    
-/** A roll-over of all feeds seals six empty chunks per feed. Those beyond this number are left to the pass over the tracked chunks. */
-private static final int MAX_EMPTY_CHUNKS_PER_TICK = 512;
 
-private static final int MAX_DELETED_CHUNKS_PER_TICK = 4096;
+    /** A roll-over of all feeds seals six empty chunks per feed. Those beyond this number are left to the pass over the tracked chunks. */
+    private static final int MAX_EMPTY_CHUNKS_PER_TICK = 512;
+
+    private static final int MAX_DELETED_CHUNKS_PER_TICK = 4096;
     private static final int MAX_QUEUED_CHUNKS_PER_TICK = 512;
     private static final int MAX_QUEUED_CHUNKS_PER_COPY = 8;
     private static final int MAX_SAMPLED_MISSING_CHUNKS = 5;
@@ -59,7 +59,7 @@ private static final int MAX_DELETED_CHUNKS_PER_TICK = 4096;
     private final PacedWork queueVisits;
     private final PacedWork deletedFileVisits;
     private int emptyChunkCount;
-private boolean isClosed;
+    private boolean isClosed;
 
     public RepairManager(
             LeaderScope scope,
@@ -112,9 +112,13 @@ private boolean isClosed;
     }
 
     /** Reconciles a chunk for which nobody waits. */
-public void revisitChunk(ChunkId chunkId) { reconciler.reconcileChunk(chunkId, false, EmptySeals.DEFERRED); }
+    public void revisitChunk(ChunkId chunkId) {
+        reconciler.reconcileChunk(chunkId, false, EmptySeals.DEFERRED);
+    }
 
-private void reconcileChunk(ChunkId chunkId) { reconciler.reconcileChunk(chunkId, false); }
+    private void reconcileChunk(ChunkId chunkId) {
+        reconciler.reconcileChunk(chunkId, false);
+    }
 
     public void onReplicaReported(ReportStream stream, ChunkId chunkId, ReplicaState state) {
         // The index tracks the replica of a failed creation attempt as stale, although its server reports it as
@@ -132,17 +136,24 @@ private void reconcileChunk(ChunkId chunkId) { reconciler.reconcileChunk(chunkId
             }
         }
         if (state == ReplicaState.REMOVED) {
-            delayedCloses.onReplicaRemoved(chunkId); }
-if ((state == ReplicaState.STALE || state == ReplicaState.REMOVED) && isSealedEmpty(chunkId) && !isClosed) {
-    reconciler.reconcileChunk(chunkId, false, EmptySeals.OMITTED);
-} else { markChanged(chunkId); }
+            delayedCloses.onReplicaRemoved(chunkId);
+        }
+        if ((state == ReplicaState.STALE || state == ReplicaState.REMOVED) && isSealedEmpty(chunkId) && !isClosed) {
+            reconciler.reconcileChunk(chunkId, false, EmptySeals.OMITTED);
+        } else {
+            markChanged(chunkId);
+        }
     }
 
     /** Reports a chunk that the log has just sealed, cut or deleted. */
-    public void onChunkChanged(ChunkId chunkId) { if (isSealedEmpty(chunkId) && scope.replicas().getReplicas(chunkId).sealedHolders().isEmpty()) {
-    if (++emptyChunkCount <= MAX_EMPTY_CHUNKS_PER_TICK) { markChanged(chunkId); }
-    return;
-}
+    public void onChunkChanged(ChunkId chunkId) {
+        if (isSealedEmpty(chunkId)
+                && scope.replicas().getReplicas(chunkId).sealedHolders().isEmpty()) {
+            if (++emptyChunkCount <= MAX_EMPTY_CHUNKS_PER_TICK) {
+                markChanged(chunkId);
+            }
+            return;
+        }
         if (isViewComplete.getAsBoolean()) {
             RepairQueue.Entry entry = queue.putChunk(chunkId, RepairQueue.WATCH_LEVEL, scope.getNanos());
             if (entry != null) {
@@ -175,7 +186,8 @@ if ((state == ReplicaState.STALE || state == ReplicaState.REMOVED) && isSealedEm
         }
     }
 
-    public void runPeriodicWork() { emptyChunkCount = 0;
+    public void runPeriodicWork() {
+        emptyChunkCount = 0;
         deletes.expireDeletes();
 
         if (!isViewComplete.getAsBoolean()) {
@@ -253,11 +265,13 @@ if ((state == ReplicaState.STALE || state == ReplicaState.REMOVED) && isSealedEm
     }
 
     private boolean isSealedEmpty(ChunkId chunkId) {
-    FileInode file = scope.state().getNamespace().findFile(chunkId.fileId());
-    return file != null && file.isChunkSealed(chunkId.chunkIndex()) && file.extents().isEmpty(chunkId.chunkIndex());
-}
+        FileInode file = scope.state().getNamespace().findFile(chunkId.fileId());
+        return file != null
+                && file.isChunkSealed(chunkId.chunkIndex())
+                && file.extents().isEmpty(chunkId.chunkIndex());
+    }
 
-private void markChanged(ChunkId chunkId) {
+    private void markChanged(ChunkId chunkId) {
         if (changedChunks.getItemCount() >= MAX_CHANGED_CHUNKS) {
             sweeper.requestSweep();
             return;

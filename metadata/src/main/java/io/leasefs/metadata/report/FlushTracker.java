@@ -1,6 +1,7 @@
 package io.leasefs.metadata.report;
 
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Ints;
@@ -45,47 +46,49 @@ public final class FlushTracker implements StateListener {
     }
 
     /** A {@link History} that changes in place. New objects for 100,000 flushes per second would all survive a young collection. */
-private static final class Entry {
-    /** The lowest epoch whose flushes count. */
-    long writerEpoch;
+    private static final class Entry {
+        /** The lowest epoch whose flushes count. */
+        long writerEpoch;
 
-    long nanoTime;
-    long flushPoint = -1;
-    long epoch = UNKNOWN_EPOCH;
-    long windowNanoTime;
-    long windowFlushPoint = -1;
-    long previousWindowNanoTime;
-    long previousWindowFlushPoint = -1;
+        long nanoTime;
+        long flushPoint = -1;
+        long epoch = UNKNOWN_EPOCH;
+        long windowNanoTime;
+        long windowFlushPoint = -1;
+        long previousWindowNanoTime;
+        long previousWindowFlushPoint = -1;
 
-    Entry(FileInode file, long nanoTime) {
-        writerEpoch = getWriterEpoch(file);
-        this.nanoTime = nanoTime;
-        windowNanoTime = nanoTime;
-        previousWindowNanoTime = nanoTime;
-    }
-
-    void addFlush(long newNanoTime, long newFlushPoint, long newEpoch) {
-        boolean isFirst = flushPoint < 0;
-        if (isFirst || newNanoTime - windowNanoTime >= RATE_WINDOW_NANOS) {
-            previousWindowNanoTime = isFirst ? newNanoTime : windowNanoTime;
-            previousWindowFlushPoint = isFirst ? newFlushPoint : windowFlushPoint;
-            windowNanoTime = newNanoTime;
-            windowFlushPoint = newFlushPoint;
+        Entry(FileInode file, long nanoTime) {
+            writerEpoch = getWriterEpoch(file);
+            this.nanoTime = nanoTime;
+            windowNanoTime = nanoTime;
+            previousWindowNanoTime = nanoTime;
         }
-        nanoTime = newNanoTime;
-        flushPoint = newFlushPoint;
-        epoch = newEpoch;
+
+        void addFlush(long newNanoTime, long newFlushPoint, long newEpoch) {
+            boolean isFirst = flushPoint < 0;
+            if (isFirst || newNanoTime - windowNanoTime >= RATE_WINDOW_NANOS) {
+                previousWindowNanoTime = isFirst ? newNanoTime : windowNanoTime;
+                previousWindowFlushPoint = isFirst ? newFlushPoint : windowFlushPoint;
+                windowNanoTime = newNanoTime;
+                windowFlushPoint = newFlushPoint;
+            }
+            nanoTime = newNanoTime;
+            flushPoint = newFlushPoint;
+            epoch = newEpoch;
+        }
+
+        History createHistory() {
+            return new History(
+                    new Flush(nanoTime, flushPoint, epoch),
+                    new Flush(previousWindowNanoTime, previousWindowFlushPoint, UNKNOWN_EPOCH));
+        }
     }
 
-    History createHistory() {
-        return new History(new Flush(nanoTime, flushPoint, epoch), new Flush(previousWindowNanoTime, previousWindowFlushPoint, UNKNOWN_EPOCH));
-    }
-}
+    /** Has only open files. */
+    private final Long2ObjectOpenHashMap<Entry> entriesByFileId = new Long2ObjectOpenHashMap<>();
 
-/** Has only open files. */
-private final Long2ObjectOpenHashMap<Entry> entriesByFileId = new Long2ObjectOpenHashMap<>();
-
-private final Cache<Long, History> historiesByRecoveredFileId = CacheBuilder.newBuilder()
+    private final Cache<Long, History> historiesByRecoveredFileId = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
             .maximumSize(MAX_RECOVERED_FILE_COUNT)
             .build();
@@ -100,8 +103,10 @@ private final Cache<Long, History> historiesByRecoveredFileId = CacheBuilder.new
         this.namespace = state.getNamespace();
         startTimeMillis = loop.getWallClockMillis();
         startNanoTime = loop.getNanoTime();
-for (long fileId : state.getOpenFiles().listAllFileIds()) { entriesByFileId.put(fileId, new Entry(requireNonNull(namespace.findFile(fileId)), startNanoTime)); }
-state.addListener(this);
+        for (long fileId : state.getOpenFiles().listAllFileIds()) {
+            entriesByFileId.put(fileId, new Entry(requireNonNull(namespace.findFile(fileId)), startNanoTime));
+        }
+        state.addListener(this);
     }
 
     public void recordFlushes(CommittedFlushes flushes) {
@@ -111,18 +116,23 @@ state.addListener(this);
             long fileId = flushes.getFileIds(index);
             long epoch = flushes.getEpochs(index);
             long flushPoint = flushes.getFlushPoints(index);
-Entry entry = entriesByFileId.get(fileId);
-if (entry == null && namespace.findInode(fileId) instanceof FileInode file && file.isOpen() && epoch >= getWriterEpoch(file)) {
-    entry = new Entry(file, nanoTime);
-    entriesByFileId.put(fileId, entry);
-}
-// A late heartbeat may name bytes that the close of an earlier epoch has cut off. After a chunk switch, the
-// heartbeats of two heads arrive in any order.
-if (entry != null && epoch >= entry.writerEpoch && flushPoint > entry.flushPoint) {
-    entry.addFlush(nanoTime, flushPoint, epoch);
-} } }
+            Entry entry = entriesByFileId.get(fileId);
+            if (entry == null
+                    && namespace.findInode(fileId) instanceof FileInode file
+                    && file.isOpen()
+                    && epoch >= getWriterEpoch(file)) {
+                entry = new Entry(file, nanoTime);
+                entriesByFileId.put(fileId, entry);
+            }
+            // A late heartbeat may name bytes that the close of an earlier epoch has cut off. After a chunk switch, the
+            // heartbeats of two heads arrive in any order.
+            if (entry != null && epoch >= entry.writerEpoch && flushPoint > entry.flushPoint) {
+                entry.addFlush(nanoTime, flushPoint, epoch);
+            }
+        }
+    }
 
-@Override
+    @Override
     public void onFileChanged(@Nullable FileInode before, @Nullable FileInode after) {
         if (before != null && (after == null || !after.isOpen())) {
             Entry entry = entriesByFileId.remove(before.id());
@@ -131,12 +141,18 @@ if (entry != null && epoch >= entry.writerEpoch && flushPoint > entry.flushPoint
             } else {
                 historiesByRecoveredFileId.invalidate(before.id());
             }
-        } else if (before == null && after != null && after.isOpen() && after.modificationTimeMillis() < startTimeMillis) {
+        } else if (before == null
+                && after != null
+                && after.isOpen()
+                && after.modificationTimeMillis() < startTimeMillis) {
             // The log is being replayed.
-            entriesByFileId.put(after.id(), new Entry(after, startNanoTime)); } else if (before != null && after != null && getWriterEpoch(before) != getWriterEpoch(after)) {
-    Entry entry = entriesByFileId.get(after.id());
-    if (entry != null) { entry.writerEpoch = getWriterEpoch(after); }
-}
+            entriesByFileId.put(after.id(), new Entry(after, startNanoTime));
+        } else if (before != null && after != null && getWriterEpoch(before) != getWriterEpoch(after)) {
+            Entry entry = entriesByFileId.get(after.id());
+            if (entry != null) {
+                entry.writerEpoch = getWriterEpoch(after);
+            }
+        }
     }
 
     /** Returns null unless a lease recovery has recently closed the file. */
@@ -147,7 +163,8 @@ if (entry != null && epoch >= entry.writerEpoch && flushPoint > entry.flushPoint
 
     /** Returns the greatest flush point that a head has reported as committed for the last writer of an open file, or 0. */
     public long getCommittedFlushPoint(FileInode file) {
-        Entry entry = entriesByFileId.get(file.id()); return entry == null || entry.epoch != getWriterEpoch(file) ? 0 : entry.flushPoint;
+        Entry entry = entriesByFileId.get(file.id());
+        return entry == null || entry.epoch != getWriterEpoch(file) ? 0 : entry.flushPoint;
     }
 
     /** Returns {@link #getCommittedFlushPoint} by file id, for the files whose logged flush point is lower. */
@@ -171,6 +188,7 @@ if (entry != null && epoch >= entry.writerEpoch && flushPoint > entry.flushPoint
     /** Returns null if the file has not flushed since it was opened. */
     @Nullable
     public History findHistory(long fileId) {
-        Entry entry = entriesByFileId.get(fileId); return entry == null ? null : entry.createHistory();
+        Entry entry = entriesByFileId.get(fileId);
+        return entry == null ? null : entry.createHistory();
     }
 }

@@ -1,28 +1,23 @@
 package io.leasefs.metadata.report;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
-import io.leasefs.protocol.Protocols;
-import java.util.function.Consumer;
-import java.util.Iterator;
-import java.util.function.LongPredicate;
 import io.leasefs.metadata.location.LocationTable;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.AddChunk;
 import io.leasefs.protocol.wire.ReplicaReport;
 import io.leasefs.protocol.wire.ReplicaState;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.LinkedHashMap;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableSet;
-import java.util.TreeSet;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicaIndex {
     /**
      * Beyond this many tracked replicas that are objects, further sealed ones are only counted. Beyond twice as many, no
- * further replica that needs an object is tracked.
+     * further replica that needs an object is tracked.
      */
     private static final int MAX_TRACKED_REPLICAS = 2_000_000;
 
@@ -47,24 +42,25 @@ public final class ReplicaIndex {
     private final ServerDirectory directory;
     private final SlotTable slots;
     private final TrackedReplicaTable trackedReplicas;
-private final SealedPipelines sealedPipelines = new SealedPipelines();
+    private final SealedPipelines sealedPipelines = new SealedPipelines();
 
-/** What a report has changed. */
-enum ReportEffect {
-    /** Nothing: it repeats the stream's previous report of a tracked replica. */
-    NONE,
-    /** It is the first report of an empty replica that a current writer has created, which needs no command. */
-    CREATED,
-    CHANGED,
-    /** The replica must be tracked, and the limit is reached. */
-    REFUSED
-}
+    /** What a report has changed. */
+    enum ReportEffect {
+        /** Nothing: it repeats the stream's previous report of a tracked replica. */
+        NONE,
+        /** It is the first report of an empty replica that a current writer has created, which needs no command. */
+        CREATED,
+        CHANGED,
+        /** The replica must be tracked, and the limit is reached. */
+        REFUSED
+    }
 
-public ReplicaIndex(MetadataState state, ServerDirectory directory, LocationStore store) {
+    public ReplicaIndex(MetadataState state, ServerDirectory directory, LocationStore store) {
         this.state = state;
         this.directory = directory;
         slots = directory.slots;
-        locations = store.table; trackedReplicas = new TrackedReplicaTable(state.getNamespace());
+        locations = store.table;
+        trackedReplicas = new TrackedReplicaTable(state.getNamespace());
     }
 
     /** Follows a committed change. {@code after} is null for a deleted file. */
@@ -105,24 +101,26 @@ public ReplicaIndex(MetadataState state, ServerDirectory directory, LocationStor
             }
         }
         List<TrackedReplica> tracked = trackedReplicas.listReplicas(chunkId);
-tracked.removeIf(replica -> isSuperseded(replica, chunkSlots));
-return new ChunkReplicas(holders, tracked);
-}
-
-/** Returns whether each open chunk of {@code file} has three empty replicas of its pipeline on members. Otherwise, {@link ChunkHolders} may still find three. */
-public boolean hasAllOpenReplicas(FileInode file) {
-    IntList chunkIndexes = trackedReplicas.listSettledReplicas(file);
-    for (AddChunk chunk : file.getOpenChunks()) {
-        int replicaCount = 0;
-        for (int index = 0; index < chunkIndexes.size(); index++) {
-            replicaCount += chunkIndexes.getInt(index) == chunk.getChunkIndex() ? 1 : 0;
-        }
-        if (replicaCount < Protocols.REPLICA_COUNT) { return false; }
+        tracked.removeIf(replica -> isSuperseded(replica, chunkSlots));
+        return new ChunkReplicas(holders, tracked);
     }
-    return true;
-}
 
-/** Returns the chunks of a file that may have an unsealed, stale or corrupt replica with packets. */
+    /** Returns whether each open chunk of {@code file} has three empty replicas of its pipeline on members. Otherwise, {@link ChunkHolders} may still find three. */
+    public boolean hasAllOpenReplicas(FileInode file) {
+        IntList chunkIndexes = trackedReplicas.listSettledReplicas(file);
+        for (AddChunk chunk : file.getOpenChunks()) {
+            int replicaCount = 0;
+            for (int index = 0; index < chunkIndexes.size(); index++) {
+                replicaCount += chunkIndexes.getInt(index) == chunk.getChunkIndex() ? 1 : 0;
+            }
+            if (replicaCount < Protocols.REPLICA_COUNT) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns the chunks of a file that may have an unsealed, stale or corrupt replica with packets. */
     public Collection<ChunkId> listChunksWithTrackedData(long fileId) {
         return trackedReplicas.listChunksWithData(fileId);
     }
@@ -131,33 +129,33 @@ public boolean hasAllOpenReplicas(FileInode file) {
     public void openChunk(long fileId, AddChunk chunk) {
         var chunkId = new ChunkId(fileId, chunk.getChunkIndex());
         LongList unreportedIds = new LongArrayList(chunk.getMemberStorageIdsList());
-for (TrackedReplica replica : trackedReplicas.listReplicas(chunkId)) {
-    if (replica.stream().isOpen && replica.report().getPipelineId() == chunk.getPipelineId()) {
-        unreportedIds.rem(replica.stream().getStorageId());
+        for (TrackedReplica replica : trackedReplicas.listReplicas(chunkId)) {
+            if (replica.stream().isOpen && replica.report().getPipelineId() == chunk.getPipelineId()) {
+                unreportedIds.rem(replica.stream().getStorageId());
+            }
+        }
+        for (long storageId : unreportedIds) {
+            ReportStream stream = directory.findResponsiveStream(storageId);
+            if (stream != null) {
+                pendingReports.expectReport(stream, chunkId, state.getAppliedPosition());
+            }
+        }
     }
-}
-for (long storageId : unreportedIds) {
-    ReportStream stream = directory.findResponsiveStream(storageId);
-    if (stream != null) {
-        pendingReports.expectReport(stream, chunkId, state.getAppliedPosition());
-    }
-}
-}
 
-/** Follows the seal or the deletion of an open chunk. */
+    /** Follows the seal or the deletion of an open chunk. */
     public void closeChunk(ChunkId chunkId, long pipelineId) {
         sealedPipelines.addChunk(chunkId, pipelineId);
         trackedReplicas.markUnsettled(chunkId.fileId());
-for (TrackedReplica replica : trackedReplicas.listReplicas(chunkId)) {
-    if (replica.report().getPipelineId() != pipelineId) {
-        trackedReplicas.removeReplicas(chunkId, replica::equals);
-        trackedReplicas.tryAddReplica(chunkId, sealedPipelines.classifyReplica(replica), Integer.MAX_VALUE);
+        for (TrackedReplica replica : trackedReplicas.listReplicas(chunkId)) {
+            if (replica.report().getPipelineId() != pipelineId) {
+                trackedReplicas.removeReplicas(chunkId, replica::equals);
+                trackedReplicas.tryAddReplica(chunkId, sealedPipelines.classifyReplica(replica), Integer.MAX_VALUE);
+            }
+        }
+        refreshChunk(chunkId);
     }
-}
-refreshChunk(chunkId);
-}
 
-/** Returns an index above every chunk of the file that has or needs a sealed replica, or 0 if there is none. */
+    /** Returns an index above every chunk of the file that has or needs a sealed replica, or 0 if there is none. */
     public int getChunkLimit(long fileId) {
         return locations.getChunkLimit(fileId);
     }
@@ -190,21 +188,30 @@ refreshChunk(chunkId);
     }
 
     /** Returns each chunk that has a tracked replica from now until the iterator reaches it, with a version that matches {@code versionFilter}, and possibly others. The index may change meanwhile. */
-public Iterator<ChunkId> iterateTrackedChunks(LongPredicate versionFilter) { return trackedReplicas.iterateChunks(versionFilter); }
+    public Iterator<ChunkId> iterateTrackedChunks(LongPredicate versionFilter) {
+        return trackedReplicas.iterateChunks(versionFilter);
+    }
 
-/** Starts a pass over the tracked chunks, without the open ones whose replicas are as their writer created them. */
-public void startPass() { trackedReplicas.startPass(); }
+    /** Starts a pass over the tracked chunks, without the open ones whose replicas are as their writer created them. */
+    public void startPass() {
+        trackedReplicas.startPass();
+    }
 
-public boolean isPassRunning() { return trackedReplicas.isPassRunning(); }
+    public boolean isPassRunning() {
+        return trackedReplicas.isPassRunning();
+    }
 
-/** Refreshes and visits about {@code maxChunkCount} chunks of the pass. */
-public void continuePass(int maxChunkCount, Consumer<ChunkId> visitor) {
-    trackedReplicas.continuePass(maxChunkCount, chunkId -> { refreshChunk(chunkId); visitor.accept(chunkId); });
-}
+    /** Refreshes and visits about {@code maxChunkCount} chunks of the pass. */
+    public void continuePass(int maxChunkCount, Consumer<ChunkId> visitor) {
+        trackedReplicas.continuePass(maxChunkCount, chunkId -> {
+            refreshChunk(chunkId);
+            visitor.accept(chunkId);
+        });
+    }
 
-/** Drops a chunk's superseded tracked replicas, and moves those that now match the log to the table. */
+    /** Drops a chunk's superseded tracked replicas, and moves those that now match the log to the table. */
     public void refreshChunk(ChunkId chunkId) {
-        
+
         IntList chunkSlots = locations.getSlots(chunkId);
         trackedReplicas.removeReplicas(
                 chunkId,
@@ -215,55 +222,69 @@ public void continuePass(int maxChunkCount, Consumer<ChunkId> visitor) {
     }
 
     /** Replaces what is known about one chunk on the stream's server. */
-ReportEffect applyReport(ReportStream stream, ReplicaReport report) {
-    var chunkId = new ChunkId(report.getFileId(), report.getChunkIndex());
-    var replica = new TrackedReplica(stream, report);
-    List<TrackedReplica> previousReplicas = trackedReplicas.listReplicas(chunkId);
-    previousReplicas.removeIf(other -> other.stream() != stream && other.stream().getStorageId() != stream.getStorageId());
-    if (previousReplicas.contains(replica) && previousReplicas.stream().noneMatch(other -> other.stream() == stream && other.isDuplicate())) {
-        return ReportEffect.NONE;
+    ReportEffect applyReport(ReportStream stream, ReplicaReport report) {
+        var chunkId = new ChunkId(report.getFileId(), report.getChunkIndex());
+        var replica = new TrackedReplica(stream, report);
+        List<TrackedReplica> previousReplicas = trackedReplicas.listReplicas(chunkId);
+        previousReplicas.removeIf(
+                other -> other.stream() != stream && other.stream().getStorageId() != stream.getStorageId());
+        if (previousReplicas.contains(replica)
+                && previousReplicas.stream().noneMatch(other -> other.stream() == stream && other.isDuplicate())) {
+            return ReportEffect.NONE;
+        }
+        pendingReports.recordReport(stream, chunkId);
+        if (previousReplicas.isEmpty() && isCreatedByWriter(replica)) {
+            return trackReplica(chunkId, replica) ? ReportEffect.CREATED : ReportEffect.REFUSED;
+        }
+        return replaceReplicas(chunkId, replica, previousReplicas) ? ReportEffect.CHANGED : ReportEffect.REFUSED;
     }
-    pendingReports.recordReport(stream, chunkId);
-    if (previousReplicas.isEmpty() && isCreatedByWriter(replica)) {
-        return trackReplica(chunkId, replica) ? ReportEffect.CREATED : ReportEffect.REFUSED;
-    }
-    return replaceReplicas(chunkId, replica, previousReplicas) ? ReportEffect.CHANGED : ReportEffect.REFUSED;
-}
 
-/** Returns whether an empty replica has the epoch of its file's writer, and belongs to an open chunk or to one that the writer may still log. */
-private boolean isCreatedByWriter(TrackedReplica replica) {
-    ReplicaReport report = replica.report();
-    if (report.getState() != ReplicaState.UNSEALED || replica.hasData() || report.getDuplicates().getReplicasCount() > 0) {
-        return false;
+    /** Returns whether an empty replica has the epoch of its file's writer, and belongs to an open chunk or to one that the writer may still log. */
+    private boolean isCreatedByWriter(TrackedReplica replica) {
+        ReplicaReport report = replica.report();
+        if (report.getState() != ReplicaState.UNSEALED
+                || replica.hasData()
+                || report.getDuplicates().getReplicasCount() > 0) {
+            return false;
+        }
+        FileInode file = state.getNamespace().findFile(report.getFileId());
+        // The location table can have a replica only at an index up to which the file has or had sealed bytes.
+        if (file == null
+                || file.epoch() != report.getVersion()
+                || file.hasEpochEnded(file.epoch())
+                || report.getChunkIndex() < locations.getChunkLimit(file.id())) {
+            return false;
+        }
+        AddChunk chunk = report.getChunkIndex() < file.chunkCount() ? file.findOpenChunk(report.getChunkIndex()) : null;
+        return chunk == null
+                ? report.getChunkIndex() >= file.chunkCount()
+                : chunk.getPipelineId() == report.getPipelineId();
     }
-    FileInode file = state.getNamespace().findFile(report.getFileId());
-    // The location table can have a replica only at an index up to which the file has or had sealed bytes.
-    if (file == null || file.epoch() != report.getVersion() || file.hasEpochEnded(file.epoch()) || report.getChunkIndex() < locations.getChunkLimit(file.id())) {
-        return false;
-    }
-    AddChunk chunk = report.getChunkIndex() < file.chunkCount() ? file.findOpenChunk(report.getChunkIndex()) : null;
-    return chunk == null ? report.getChunkIndex() >= file.chunkCount() : chunk.getPipelineId() == report.getPipelineId();
-}
 
-/** Returns false if the limit is reached. {@code previousReplicas} are the tracked ones of the same server. */
-private boolean replaceReplicas(ChunkId chunkId, TrackedReplica replica, List<TrackedReplica> previousReplicas) {
-    ReportStream stream = replica.stream();
-    ReplicaReport report = replica.report();
-    boolean isSealed = report.getState() == ReplicaState.SEALED;
-    boolean wasSealed = locations.getSlots(chunkId).contains(stream.slot);
-    for (TrackedReplica previous : previousReplicas) {
-        wasSealed |= previous.stream() == stream && previous.getState() == ReplicaState.SEALED;
-    }
-    if (!previousReplicas.isEmpty()) {
-        trackedReplicas.removeReplicas(chunkId, other -> other.stream().getStorageId() == stream.getStorageId() && (report.hasDuplicates() || !other.isDuplicate()));
-    }
-    for (ReplicaReport duplicate : report.getDuplicates().getReplicasList()) {
-        if (!trackReplica(chunkId, new TrackedReplica(stream, duplicate))) { return false; }
-    }
-if (isSealed != wasSealed) {
+    /** Returns false if the limit is reached. {@code previousReplicas} are the tracked ones of the same server. */
+    private boolean replaceReplicas(ChunkId chunkId, TrackedReplica replica, List<TrackedReplica> previousReplicas) {
+        ReportStream stream = replica.stream();
+        ReplicaReport report = replica.report();
+        boolean isSealed = report.getState() == ReplicaState.SEALED;
+        boolean wasSealed = locations.getSlots(chunkId).contains(stream.slot);
+        for (TrackedReplica previous : previousReplicas) {
+            wasSealed |= previous.stream() == stream && previous.getState() == ReplicaState.SEALED;
+        }
+        if (!previousReplicas.isEmpty()) {
+            trackedReplicas.removeReplicas(
+                    chunkId,
+                    other -> other.stream().getStorageId() == stream.getStorageId()
+                            && (report.hasDuplicates() || !other.isDuplicate()));
+        }
+        for (ReplicaReport duplicate : report.getDuplicates().getReplicasList()) {
+            if (!trackReplica(chunkId, new TrackedReplica(stream, duplicate))) {
+                return false;
+            }
+        }
+        if (isSealed != wasSealed) {
             stream.sealedDigest ^= chunkId.computeDigest();
         }
-        
+
         if (isSealed && addSealedReplica(chunkId, report.getVersion(), stream)) {
             return true;
         }
@@ -283,10 +304,10 @@ if (isSealed != wasSealed) {
     }
 
     private boolean trackReplica(ChunkId chunkId, TrackedReplica replica) {
-    return trackedReplicas.tryAddReplica(chunkId, replica, 2 * MAX_TRACKED_REPLICAS);
-}
+        return trackedReplicas.tryAddReplica(chunkId, replica, 2 * MAX_TRACKED_REPLICAS);
+    }
 
-/**
+    /**
      * After a restore, the replicas of newer files can fill the limit. Those of known files get further room, and
      * those of open chunks come first, because those files would otherwise close short.
      */
@@ -321,5 +342,4 @@ if (isSealed != wasSealed) {
         }
         return false;
     }
-
-    }
+}

@@ -1,12 +1,12 @@
 package io.leasefs.metadata.report;
 
-import io.leasefs.metadata.work.WorkQueue;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
 import io.leasefs.metadata.location.SliceCursor;
 import io.leasefs.metadata.location.SliceQueue;
 import io.leasefs.metadata.namespace.MetadataState;
+import io.leasefs.metadata.work.WorkQueue;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.LogOrders;
 import io.leasefs.protocol.runtime.Connection;
@@ -56,9 +56,8 @@ public final class ReportReceiver {
     private static final long HELD_MESSAGE_OVERHEAD_BYTES = 256;
     private static final int MAX_EARLY_UNMATCHED_COUNT = 256;
 
-/** A message with more replicas waits for a turn of the loop of its own. A building that returns sends a million at once. */
-private static final int MAX_INLINE_REPLICA_COUNT = 64;
-
+    /** A message with more replicas waits for a turn of the loop of its own. A building that returns sends a million at once. */
+    private static final int MAX_INLINE_REPLICA_COUNT = 64;
 
     private final SliceQueue sliceQueue;
     private final MetadataState state;
@@ -72,7 +71,7 @@ private static final int MAX_INLINE_REPLICA_COUNT = 64;
             .build();
 
     private final WorkQueue<ReportStream> streamsAwaitingTurn;
-private final SlicePuller slicePuller = new SlicePuller();
+    private final SlicePuller slicePuller = new SlicePuller();
     private ReportListener listener = ReportListener.FOLLOWER;
     private Consumer<CommittedFlushes> flushObserver = _ -> {};
     private Supplier<Membership> membershipSource = Membership::getDefaultInstance;
@@ -94,7 +93,8 @@ private final SlicePuller slicePuller = new SlicePuller();
         this.sliceQueue = new SliceQueue(loop, workerPool, replicas.locations);
         this.state = state;
         this.directory = directory;
-        this.replicas = replicas; streamsAwaitingTurn = new WorkQueue<>(loop, 1, stream -> drainMessages(stream, true));
+        this.replicas = replicas;
+        streamsAwaitingTurn = new WorkQueue<>(loop, 1, stream -> drainMessages(stream, true));
     }
 
     public void setMembershipSource(Supplier<Membership> source, Supplier<String> addressSource) {
@@ -254,9 +254,12 @@ private final SlicePuller slicePuller = new SlicePuller();
         return LogOrders.POSITION_ORDER.compare(position, state.getAppliedPosition()) > 0;
     }
 
-    private void drainMessages(ReportStream stream) { drainMessages(stream, false); }
+    private void drainMessages(ReportStream stream) {
+        drainMessages(stream, false);
+    }
 
-private void drainMessages(ReportStream stream, boolean hasOwnTurn) {boolean mayApplyLargeMessage = hasOwnTurn;
+    private void drainMessages(ReportStream stream, boolean hasOwnTurn) {
+        boolean mayApplyLargeMessage = hasOwnTurn;
         while (!stream.getServer().isSliceInFlight && !stream.heldMessages.isEmpty()) {
             LogPosition position = stream.heldMessages.element().getSeenPosition();
             if (isAhead(position)) {
@@ -267,10 +270,13 @@ private void drainMessages(ReportStream stream, boolean hasOwnTurn) {boolean may
                 streamsAwaitingLog.remove(position, stream);
             }
             if (stream.heldMessages.element().getChanges().getReplicasCount() > MAX_INLINE_REPLICA_COUNT) {
-    if (!mayApplyLargeMessage) { streamsAwaitingTurn.addItem(stream); return; }
-    mayApplyLargeMessage = false;
-}
-ReportMessage message = stream.heldMessages.remove();
+                if (!mayApplyLargeMessage) {
+                    streamsAwaitingTurn.addItem(stream);
+                    return;
+                }
+                mayApplyLargeMessage = false;
+            }
+            ReportMessage message = stream.heldMessages.remove();
             updateHeldBytes(stream, -computeHeldBytes(message));
             applyMessage(stream, message);
         }
@@ -321,15 +327,20 @@ ReportMessage message = stream.heldMessages.remove();
     private void applyReports(ReportStream stream, List<ReplicaReport> reports) {
         for (ReplicaReport report : reports) {
             switch (replicas.applyReport(stream, report)) {
-// A command that fails is answered by the same report. Reacting to it would repeat the command at once.
-case NONE, CREATED -> {}
-case CHANGED -> listener.onReplicaReported(stream, new ChunkId(report.getFileId(), report.getChunkIndex()), report.getState());
-case REFUSED -> {
-    rejectStream(stream, "the limit of unsealed, stale and corrupt replicas is reached");
-    return;
-} } } }
+                // A command that fails is answered by the same report. Reacting to it would repeat the command at once.
+                case NONE, CREATED -> {}
+                case CHANGED ->
+                    listener.onReplicaReported(
+                            stream, new ChunkId(report.getFileId(), report.getChunkIndex()), report.getState());
+                case REFUSED -> {
+                    rejectStream(stream, "the limit of unsealed, stale and corrupt replicas is reached");
+                    return;
+                }
+            }
+        }
+    }
 
-private void startSlice(ReportStream stream, ReportMessage message) {
+    private void startSlice(ReportStream stream, ReportMessage message) {
         stream.getServer().isSliceInFlight = true;
         slicePuller.recordArrival(stream);
         LogPosition position = message.getSeenPosition();

@@ -42,11 +42,11 @@ public final class ReportStream {
     long untrackedReplicaCount;
 
     /** Both belong to the {@link EmptyReplicaTable}. */
-int emptyReplicaCount;
+    int emptyReplicaCount;
 
-int emptyReplicaStreamNumber;
+    int emptyReplicaStreamNumber;
 
-private final ServerState server;
+    private final ServerState server;
 
     private int heartbeatCount;
     private Membership announcedMembership = Membership.getDefaultInstance();

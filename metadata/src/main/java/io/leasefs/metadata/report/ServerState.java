@@ -41,11 +41,12 @@ public final class ServerState implements PlacementCandidate {
     ChunkServerRecord registration;
 
     private final IntSupplier clusterVersion;
-private final long storageId;
+    private final long storageId;
 
     ServerState(ServerHello hello, IntSupplier clusterVersion) {
         this.clusterVersion = clusterVersion;
-        this.hello = hello; storageId = hello.getEndpoint().getStorageId();
+        this.hello = hello;
+        storageId = hello.getEndpoint().getStorageId();
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.leasefs.metadata.report;
 
-import java.util.function.LongPredicate;
 import com.google.common.collect.Iterators;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.Namespace;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -121,12 +121,13 @@ final class TrackedReplicaTable {
     IntList listSettledReplicas(FileInode file) {
         return emptyReplicas.listChunkIndexes(
                 file.id(),
-                (chunkIndex, isStale, pipelineId, version, stream) -> stream.getServer().isMember()
-                        && isSettled(file, chunkIndex, isStale, pipelineId, version, stream));
+                (chunkIndex, isStale, pipelineId, version, stream) ->
+                        stream.getServer().isMember()
+                                && isSettled(file, chunkIndex, isStale, pipelineId, version, stream));
     }
 
     /** See {@link ReplicaIndex#iterateTrackedChunks}. */
-Iterator<ChunkId> iterateChunks(LongPredicate versionFilter) {
+    Iterator<ChunkId> iterateChunks(LongPredicate versionFilter) {
         var objectChunkIds = new LinkedHashSet<>(objectsByChunk.keySet());
         Stream<ChunkId> otherChunkIds = Arrays.stream(emptyReplicas.listFileIds())
                 .boxed()
@@ -192,7 +193,12 @@ Iterator<ChunkId> iterateChunks(LongPredicate versionFilter) {
     }
 
     private static boolean isSettled(
-            @Nullable FileInode file, int chunkIndex, boolean isStale, long pipelineId, long version, ReportStream stream) {
+            @Nullable FileInode file,
+            int chunkIndex,
+            boolean isStale,
+            long pipelineId,
+            long version,
+            ReportStream stream) {
         AddChunk chunk = file == null || isStale || stream.isRetired ? null : file.findOpenChunk(chunkIndex);
         return file != null && chunk != null && chunk.getPipelineId() == pipelineId && version <= file.epoch();
     }

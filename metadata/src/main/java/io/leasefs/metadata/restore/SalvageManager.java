@@ -1,6 +1,5 @@
 package io.leasefs.metadata.restore;
 
-import io.leasefs.protocol.ChunkVersion;
 import static io.leasefs.metadata.alert.Alerts.createAlert;
 import static java.util.Objects.requireNonNull;
 
@@ -15,6 +14,7 @@ import io.leasefs.metadata.report.LocationSweeper;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.work.PacedWork;
 import io.leasefs.protocol.ChunkId;
+import io.leasefs.protocol.ChunkVersion;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.ErrorCode;
@@ -77,7 +77,10 @@ public final class SalvageManager implements StuckFiles {
             for (long fileId : scope.state().getOpenFiles().listFileIds(Lease.NO_SESSION_ID)) {
                 onFileChanged(null, scope.state().getNamespace().findFile(fileId));
             }
-            scope.replicas().iterateTrackedChunks(version -> ChunkVersion.of(version).getGeneration() < scope.term().getGeneration()).forEachRemaining(this::onReplicaReported);
+            scope.replicas()
+                    .iterateTrackedChunks(version -> ChunkVersion.of(version).getGeneration()
+                            < scope.term().getGeneration())
+                    .forEachRemaining(this::onReplicaReported);
         }
     }
 

@@ -121,12 +121,16 @@ record SalvagePlan(
     private static long findInterruptedEpoch(FileInode file, List<ChunkScan.Source> sources) {
         ChunkVersion epoch = ChunkVersion.of(requireNonNull(file.lease()).interruptedEpoch());
         long recoveredEpoch = epoch.getRecoveredEpoch().value();
-        // An earlier salvage may have copied the bytes of a closed lease to the index of an open chunk. Those end at or before this offset.
-long closedEndOffset = Math.min(file.flushPoint(), file.extents().getLength());
-boolean wasRecovering = sources.stream()
+        // An earlier salvage may have copied the bytes of a closed lease to the index of an open chunk. Those end at or
+        // before this offset.
+        long closedEndOffset = Math.min(file.flushPoint(), file.extents().getLength());
+        boolean wasRecovering = sources.stream()
                 .filter(source -> file.findOpenChunk(source.chunkIndex()) != null
                         || file.extents().getEndOffset(source.chunkIndex()) > file.flushPoint())
-                .map(ChunkScan.Source::replica) .filter(replica -> !LostLease.isSalvageCopy(replica) || replica.getIntactExtentsList().stream().anyMatch(extent -> extent.getEndOffset() > closedEndOffset))
+                .map(ChunkScan.Source::replica)
+                .filter(replica -> !LostLease.isSalvageCopy(replica)
+                        || replica.getIntactExtentsList().stream()
+                                .anyMatch(extent -> extent.getEndOffset() > closedEndOffset))
                 .anyMatch(replica -> replica.getIntactExtentsCount() > 0
                         && LostLease.findEpoch(replica).orElse(replica.getVersion()) == recoveredEpoch);
         return wasRecovering ? recoveredEpoch : epoch.value();

@@ -55,7 +55,8 @@ final class AllocationQueue {
         for (Queue<Allocation> level : levels) {
             List<Allocation> allocations = List.copyOf(level);
             level.clear();
-            loop.execute(() -> allocations.forEach(allocation -> allocation.callback().accept(Responses.NOT_LEADER)));
+            loop.execute(() ->
+                    allocations.forEach(allocation -> allocation.callback().accept(Responses.NOT_LEADER)));
         }
     }
 
@@ -73,8 +74,11 @@ final class AllocationQueue {
         boolean isBacklogged = hasEditBacklog.getAsBoolean();
         int servedCount = 0;
         for (int level = URGENT_LEVEL; level <= STANDBY_LEVEL; level++) {
-            int maxCount = isBacklogged && level != URGENT_LEVEL ? MAX_RESERVES_PER_BACKLOG_STEP : MAX_ALLOCATIONS_PER_STEP;
-            for (Queue<Allocation> queue = levels.get(level); servedCount < maxCount && !queue.isEmpty(); servedCount++) {
+            int maxCount =
+                    isBacklogged && level != URGENT_LEVEL ? MAX_RESERVES_PER_BACKLOG_STEP : MAX_ALLOCATIONS_PER_STEP;
+            for (Queue<Allocation> queue = levels.get(level);
+                    servedCount < maxCount && !queue.isEmpty();
+                    servedCount++) {
                 queue.remove().handler().run();
             }
         }

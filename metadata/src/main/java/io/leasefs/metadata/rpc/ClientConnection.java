@@ -34,10 +34,11 @@ public final class ClientConnection implements ConnectionListener<MetadataReques
     private final Set<ClientConnection> refusedConnections;
     private final MembershipAnnouncer membershipAnnouncer;
     private final Runnable closeListener;
-private final RequestScheduler.Share share;
+    private final RequestScheduler.Share share;
     private final Queue<MetadataRequest> queuedPageCalls = new ArrayDeque<>();
     private Membership announcedMembership = Membership.getDefaultInstance();
     private int pendingCallCount;
+    private int pendingEditCount;
     private int runningPageCallCount;
     private boolean isStartingPageCalls;
     private boolean isReadEnabled = true;
@@ -53,13 +54,15 @@ private final RequestScheduler.Share share;
             EditLog editLog,
             Set<ClientConnection> refusedConnections,
             MembershipAnnouncer membershipAnnouncer,
-            RequestScheduler scheduler, Runnable closeListener,
+            RequestScheduler scheduler,
+            Runnable closeListener,
             BiConsumer<MetadataRequest, Consumer<MetadataResponse>> requestHandler) {
         this.connection = connection;
         this.editLog = editLog;
         this.refusedConnections = refusedConnections;
         this.membershipAnnouncer = membershipAnnouncer;
-        this.closeListener = closeListener; share = scheduler.new Share(this::updateReadState);
+        this.closeListener = closeListener;
+        share = scheduler.new Share(this::updateReadState);
         this.requestHandler = requestHandler;
     }
 
@@ -67,7 +70,8 @@ private final RequestScheduler.Share share;
     public void onMessage(MetadataRequest message, ByteBuf payload) {
         MetadataRequest request = unwrapRequest(message);
         long callId = request.getCallId();
-        pendingCallCount++; share.recordRequest();
+        pendingCallCount++;
+        share.recordRequest();
         Failure sizeFailure = Protocols.findSizeFailure(request);
         if (sizeFailure != null) {
             sendResponse(callId, Responses.wrapFailure(sizeFailure));
@@ -80,10 +84,13 @@ private final RequestScheduler.Share share;
             startPageCalls();
         } else {
             boolean isPing = request.hasPing();
+            int editCount = request.hasEdit() ? 1 : 0;
+            pendingEditCount += editCount;
             if (isPing) {
                 membershipAnnouncer.addConnection(this);
             }
             requestHandler.accept(request, response -> {
+                pendingEditCount -= editCount;
                 if (isPing && response.hasFailure()) {
                     refusedConnections.add(this);
                 }
@@ -186,7 +193,8 @@ private final RequestScheduler.Share share;
     }
 
     private void updateReadState() {
-        boolean shouldRead = pendingCallCount < MAX_PENDING_CALLS && !share.isSuspended() && connection.isWritable();
+        boolean shouldRead =
+                pendingCallCount < MAX_PENDING_CALLS && share.mayRead(pendingEditCount) && connection.isWritable();
         if (shouldRead != isReadEnabled) {
             isReadEnabled = shouldRead;
             connection.setReadEnabled(shouldRead);

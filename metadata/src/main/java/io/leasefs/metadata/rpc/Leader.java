@@ -1,6 +1,5 @@
 package io.leasefs.metadata.rpc;
 
-import io.leasefs.metadata.namespace.Lease;
 import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.ingest.IngestManager;
 import io.leasefs.metadata.lease.EpochSteps;
@@ -14,6 +13,7 @@ import io.leasefs.metadata.log.EditLog;
 import io.leasefs.metadata.log.ReadBatcher;
 import io.leasefs.metadata.log.Responses;
 import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.namespace.Lease;
 import io.leasefs.metadata.namespace.LogFormat;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.storage.LeaderContext;
@@ -50,7 +50,7 @@ public final class Leader implements LeaderContext {
     private final ChangeWatchers watchers;
     private final RequestHandler requestHandler;
     private final NamespaceBudget namespaceBudget;
-private final AllocationQueue allocations;
+    private final AllocationQueue allocations;
     private final CompletedCommands completedCommands = new CompletedCommands();
     private boolean isReclaimInFlight;
 
@@ -74,7 +74,7 @@ private final AllocationQueue allocations;
                 state.getNamespace().getChangeClockMillis());
         growthRecorder = new GrowthRecorder(loop, state, storage.getFlushTracker(), editBatcher);
         allocations = new AllocationQueue(loop, editBatcher::hasBacklog);
-readBatcher = new ReadBatcher(loop, editLog);
+        readBatcher = new ReadBatcher(loop, editLog);
         leaseClock = new LeaseClock(loop, readBatcher);
         sessionMonitor = new SessionMonitor(state.getSessions(), leaseClock, editBatcher, settings.leaseTimeout());
         var epochSteps = new EpochSteps(state, editBatcher, loop.getRandom());
@@ -114,14 +114,23 @@ readBatcher = new ReadBatcher(loop, editLog);
         ingest.stop();
         watchers.close();
         leaseClock.stop();
-        growthRecorder.close(); allocations.close(); editBatcher.close();
+        growthRecorder.close();
+        allocations.close();
+        editBatcher.close();
         readBatcher.close();
     }
 
     public void handleRequest(Connection<?> connection, MetadataRequest request, Consumer<MetadataResponse> callback) {
-        if (request.hasAllocate()) { allocations.addAllocation(request.getAllocate(), () -> serveRequest(connection, request, callback), callback); } else { serveRequest(connection, request, callback); } }
+        if (request.hasAllocate()) {
+            allocations.addAllocation(
+                    request.getAllocate(), () -> serveRequest(connection, request, callback), callback);
+        } else {
+            serveRequest(connection, request, callback);
+        }
+    }
 
-private void serveRequest(Connection<?> connection, MetadataRequest request, Consumer<MetadataResponse> callback) { namespaceBudget.admitRequest(
+    private void serveRequest(Connection<?> connection, MetadataRequest request, Consumer<MetadataResponse> callback) {
+        namespaceBudget.admitRequest(
                 request,
                 callback,
                 admittedCallback -> requestHandler.handleRequest(connection, request, admittedCallback));
@@ -145,6 +154,10 @@ private void serveRequest(Connection<?> connection, MetadataRequest request, Con
     /** Returns whether this leader's state may lack committed edits, in which case it serves only an operator. */
     public boolean mayLackEdits() {
         return storage.findServiceRefusal() != null;
+    }
+
+    public boolean isEditQueueLong() {
+        return editBatcher.isQueueLong();
     }
 
     public void describeLifecycle(ClusterStatus.Builder status) {
@@ -203,14 +216,22 @@ private void serveRequest(Connection<?> connection, MetadataRequest request, Con
     @Override
     public void renewLease(LeaseId lease) {
         // The heads of 100,000 feeds name 500,000 leases per second, so most must not cost the lookup of their file.
-if (lease.getIsIdle() && !sessionMonitor.hasSearchingSession()) { return; }
-long sessionId = state.getOpenFiles().getSessionId(lease.getFileId());
-if (sessionId == Lease.NO_SESSION_ID || sessionMonitor.isRenewedInTick(sessionId) || (lease.getIsIdle() && !sessionMonitor.isSearchingForLeader(sessionId))) { return; }
-FileInode file = state.getNamespace().findFile(lease.getFileId());
-if (file != null && file.epoch() == lease.getEpoch()) { sessionMonitor.renewSession(sessionId); }
-}
+        if (lease.getIsIdle() && !sessionMonitor.hasSearchingSession()) {
+            return;
+        }
+        long sessionId = state.getOpenFiles().getSessionId(lease.getFileId());
+        if (sessionId == Lease.NO_SESSION_ID
+                || sessionMonitor.isRenewedInTick(sessionId)
+                || (lease.getIsIdle() && !sessionMonitor.isSearchingForLeader(sessionId))) {
+            return;
+        }
+        FileInode file = state.getNamespace().findFile(lease.getFileId());
+        if (file != null && file.epoch() == lease.getEpoch()) {
+            sessionMonitor.renewSession(sessionId);
+        }
+    }
 
-/** A new cluster starts with the current formats although a member has not stated its version yet. */
+    /** A new cluster starts with the current formats although a member has not stated its version yet. */
     private static int getMinFormatVersion(MetadataState state, EditLog editLog) {
         return state.getAppliedIndex() == 0 && editLog.getCommonFormatVersion() == 0
                 ? LogFormat.CURRENT_VERSION

@@ -3,11 +3,15 @@ package io.leasefs.metadata.rpc;
 import io.leasefs.protocol.runtime.EventLoop;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.function.BooleanSupplier;
 
 /**
  * Bounds the client requests in one turn of the loop, which is the time between two runs of this class's task. Once a turn
  * has had its share, a connection that sends many requests is not read until it is resumed, in round-robin order. A
- * connection with few requests is never suspended. Confined to the loop.
+ * connection with few requests is never suspended.
+ *
+ * <p>While the queue of edits is long, a burst waits in its client instead: refusing it would only make the client repeat it.
+ * Confined to the loop.
  */
 public final class RequestScheduler {
     /** About 2 ms of the loop. */
@@ -15,13 +19,17 @@ public final class RequestScheduler {
 
     private static final int EXEMPT_REQUESTS_PER_CONNECTION = 8;
 
+    private static final int MAX_PENDING_EDITS_BESIDE_LONG_QUEUE = 32;
+
     private final EventLoop loop;
+    private final BooleanSupplier isEditQueueLong;
     private final SequencedSet<Share> suspendedShares = new LinkedHashSet<>();
     private long turnNumber;
     private int turnRequestCount;
     private boolean isTurnEndScheduled;
 
-    public RequestScheduler(EventLoop loop) {
+    public RequestScheduler(EventLoop loop, BooleanSupplier isEditQueueLong) {
+        this.isEditQueueLong = isEditQueueLong;
         this.loop = loop;
     }
 
@@ -36,8 +44,10 @@ public final class RequestScheduler {
             this.resumeListener = resumeListener;
         }
 
-        boolean isSuspended() {
-            return isSuspended;
+        /** The caller asks again after each response. */
+        boolean mayRead(int pendingEditCount) {
+            return !isSuspended
+                    && (pendingEditCount < MAX_PENDING_EDITS_BESIDE_LONG_QUEUE || !isEditQueueLong.getAsBoolean());
         }
 
         void recordRequest() {

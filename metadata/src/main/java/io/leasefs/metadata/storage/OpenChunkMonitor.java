@@ -15,8 +15,8 @@ import java.util.Map;
 final class OpenChunkMonitor {
     private static final long MIN_PASS_INTERVAL_NANOS = 500_000_000;
 
-/** Keeps the passes at a few percent of the loop's time. */
-private static final long PASS_INTERVAL_NANOS_PER_FILE = 100_000;
+    /** Keeps the passes at a few percent of the loop's time. */
+    private static final long PASS_INTERVAL_NANOS_PER_FILE = 100_000;
     /** A chunk can be logged before its replicas are reported. */
     private static final long REPORT_GRACE_NANOS = 1_000_000_000;
 
@@ -40,7 +40,9 @@ private static final long PASS_INTERVAL_NANOS_PER_FILE = 100_000;
     /** Needs a complete view. */
     void runPeriodicWork() {
         if (visitedCount == fileIds.length && scope.getNanos() >= nextPassNanos) {
-            fileIds = scope.state().getOpenFiles().listAllFileIds(); nextPassNanos = scope.getNanos() + Math.max(MIN_PASS_INTERVAL_NANOS, PASS_INTERVAL_NANOS_PER_FILE * fileIds.length);
+            fileIds = scope.state().getOpenFiles().listAllFileIds();
+            nextPassNanos =
+                    scope.getNanos() + Math.max(MIN_PASS_INTERVAL_NANOS, PASS_INTERVAL_NANOS_PER_FILE * fileIds.length);
             visitedCount = 0;
             nextShortages = new HashMap<>();
             fileVisits.handleItems(Math.max(1, fileIds.length));

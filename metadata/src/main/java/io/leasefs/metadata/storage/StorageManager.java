@@ -64,7 +64,7 @@ public final class StorageManager {
     private final PauseTolerantClock clock;
     private EventLoop.Timer tickTimer;
     private int ticksUntilTrackedPass;
-    
+
     private @Nullable StorageLeader leader;
 
     /** Takes over {@code state} and {@code locations}, which has its files, and registers a listener with the state. */
@@ -97,7 +97,8 @@ public final class StorageManager {
     public void close() {
         onLeaderStop();
         tickTimer.cancel();
-        trackedChunkVisits.cancelItems(); recordingMonitor.close();
+        trackedChunkVisits.cancelItems();
+        recordingMonitor.close();
         receiver.close();
         sweeper.close();
     }
@@ -205,7 +206,9 @@ public final class StorageManager {
         receiver.advanceClock(clock.advanceClock());
         sweeper.startPendingSweep();
         replicaSetUpdater.startPendingUpdate();
-        advanceTrackedPass(); recordingMonitor.runPeriodicWork(); }
+        advanceTrackedPass();
+        recordingMonitor.runPeriodicWork();
+    }
 
     /** Revisits the tracked chunks in passes, which repeats every command whose effect was not reported. */
     private void advanceTrackedPass() {
@@ -218,11 +221,15 @@ public final class StorageManager {
 
     /** Returns whether the pass has more chunks. */
     private boolean visitTrackedChunks(int maxChunkCount) {
-        replicas.continuePass(maxChunkCount, chunkId -> { if (leader != null) { leader.visitTrackedChunk(chunkId); } });
-return replicas.isPassRunning();
-}
+        replicas.continuePass(maxChunkCount, chunkId -> {
+            if (leader != null) {
+                leader.visitTrackedChunk(chunkId);
+            }
+        });
+        return replicas.isPassRunning();
+    }
 
-private final class ChangeListener implements StateListener {
+    private final class ChangeListener implements StateListener {
         @Override
         public void onFileChanged(@Nullable FileInode before, @Nullable FileInode after) {
             if (after != null) {

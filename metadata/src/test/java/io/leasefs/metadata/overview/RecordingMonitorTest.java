@@ -61,23 +61,30 @@ class RecordingMonitorTest {
         assertThat(recording.getEndAgeMillis()).isBetween(29_000L, 31_000L);
     }
 
-@Test
-void summaryOfManyRecordingsFollowsThePassesInTheBackground() throws IOException {
-    var scheduler = new Scheduler(1);
-    EventLoop loop = new SimulatedNetwork(scheduler).addHost("metadata").startProcess().createLoop();
-    var driver = new StateDriver();
-    for (int index = 0; index < 5000; index++) { driver.createFile("/camera-" + index, 0); }
-    var monitor = new RecordingMonitor(loop, driver.getState(), new FlushTracker(loop, driver.getState()));
-    assertThat(monitor.summarizeProblems().getRecordingProblemsList()).isEmpty();
+    @Test
+    void summaryOfManyRecordingsFollowsThePassesInTheBackground() throws IOException {
+        var scheduler = new Scheduler(1);
+        EventLoop loop = new SimulatedNetwork(scheduler)
+                .addHost("metadata")
+                .startProcess()
+                .createLoop();
+        var driver = new StateDriver();
+        for (int index = 0; index < 5000; index++) {
+            driver.createFile("/camera-" + index, 0);
+        }
+        var monitor = new RecordingMonitor(loop, driver.getState(), new FlushTracker(loop, driver.getState()));
+        assertThat(monitor.summarizeProblems().getRecordingProblemsList()).isEmpty();
 
-    scheduler.runFor(Duration.ofSeconds(30));
-    monitor.runPeriodicWork();
-    driver.applyRequest(EditRequest.newBuilder().setRecoverPath("/camera-4999"));
-    scheduler.runFor(Duration.ofSeconds(1));
+        scheduler.runFor(Duration.ofSeconds(30));
+        monitor.runPeriodicWork();
+        driver.applyRequest(EditRequest.newBuilder().setRecoverPath("/camera-4999"));
+        scheduler.runFor(Duration.ofSeconds(1));
 
-    assertThat(monitor.summarizeProblems().getRecordingProblemsList()).singleElement().satisfies(problem -> {
-        assertThat(problem.getState()).isEqualTo(RecordingStatus.State.STALLED);
-        assertThat(problem.getCount()).isEqualTo(4999);
-    });
-}
+        assertThat(monitor.summarizeProblems().getRecordingProblemsList())
+                .singleElement()
+                .satisfies(problem -> {
+                    assertThat(problem.getState()).isEqualTo(RecordingStatus.State.STALLED);
+                    assertThat(problem.getCount()).isEqualTo(4999);
+                });
+    }
 }

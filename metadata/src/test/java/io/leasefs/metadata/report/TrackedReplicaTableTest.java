@@ -22,9 +22,11 @@ import org.junit.jupiter.api.Test;
 
 class TrackedReplicaTableTest {
     private final StateDriver driver = new StateDriver();
-    private final TrackedReplicaTable table = new TrackedReplicaTable(driver.getState().getNamespace());
+    private final TrackedReplicaTable table =
+            new TrackedReplicaTable(driver.getState().getNamespace());
     private final List<ReportStream> streams = Stream.generate(() -> new ReportStream(
-                    new DiscardingConnection(new InlineLoop()), new ServerState(ServerHello.getDefaultInstance(), () -> 0)))
+                    new DiscardingConnection(new InlineLoop()),
+                    new ServerState(ServerHello.getDefaultInstance(), () -> 0)))
             .limit(4)
             .toList();
 
@@ -36,20 +38,25 @@ class TrackedReplicaTableTest {
         ListMultimap<ChunkId, TrackedReplica> expectedReplicas = ArrayListMultimap.create();
         for (int step = 0; step < 50_000; step++) {
             // The larger file exceeds the entries of one array, and the smaller one is often empty.
-            long fileId = 100 + random.nextInt(2);
+            long fileId = 100L + random.nextInt(2);
             var chunkId = new ChunkId(fileId, Integer.MAX_VALUE - random.nextInt(fileId == 100 ? 1000 : 1));
             ReportStream stream = streams.get(random.nextInt(streams.size()));
             if (random.nextBoolean()) {
                 table.removeReplicas(chunkId, replica -> replica.stream().equals(stream));
-                expectedReplicas.get(chunkId).removeIf(replica -> replica.stream().equals(stream));
+                expectedReplicas
+                        .get(chunkId)
+                        .removeIf(replica -> replica.stream().equals(stream));
             } else {
                 var replica = new TrackedReplica(stream, createRandomReport(chunkId, random));
-                assertThat(table.tryAddReplica(chunkId, replica, Integer.MAX_VALUE)).isTrue();
+                assertThat(table.tryAddReplica(chunkId, replica, Integer.MAX_VALUE))
+                        .isTrue();
                 expectedReplicas.put(chunkId, replica);
             }
             assertThat(table.listReplicas(chunkId)).containsExactlyInAnyOrderElementsOf(expectedReplicas.get(chunkId));
         }
-        assertThat(table.iterateChunks(_ -> true)).toIterable().containsExactlyInAnyOrderElementsOf(expectedReplicas.keySet());
+        assertThat(table.iterateChunks(_ -> true))
+                .toIterable()
+                .containsExactlyInAnyOrderElementsOf(expectedReplicas.keySet());
     }
 
     @Test
@@ -88,19 +95,26 @@ class TrackedReplicaTableTest {
         var chunkId = new ChunkId(100, 0);
         ReplicaReport.Builder report = ReplicaReport.newBuilder().setFileId(100).setState(ReplicaState.UNSEALED);
 
-        assertThat(table.tryAddReplica(chunkId, new TrackedReplica(streams.getFirst(), report.build()), 0)).isTrue();
+        assertThat(table.tryAddReplica(chunkId, new TrackedReplica(streams.getFirst(), report.build()), 0))
+                .isTrue();
         report.getDurableBuilder().setEndOffset(1);
-        assertThat(table.tryAddReplica(chunkId, new TrackedReplica(streams.getLast(), report.build()), 0)).isFalse();
+        assertThat(table.tryAddReplica(chunkId, new TrackedReplica(streams.getLast(), report.build()), 0))
+                .isFalse();
     }
 
-    private void addReplica(FileLease lease, int chunkIndex, ReportStream stream, UnaryOperator<ReplicaReport.Builder> change) throws IOException {
+    private void addReplica(
+            FileLease lease, int chunkIndex, ReportStream stream, UnaryOperator<ReplicaReport.Builder> change)
+            throws IOException {
         ReplicaReport.Builder report = ReplicaReport.newBuilder()
                 .setFileId(lease.getFileId())
                 .setChunkIndex(chunkIndex)
                 .setState(ReplicaState.UNSEALED)
                 .setVersion(lease.getEpoch())
                 .setPipelineId(driver.getFile("/feed").findOpenChunk(chunkIndex).getPipelineId());
-        table.tryAddReplica(new ChunkId(lease.getFileId(), chunkIndex), new TrackedReplica(stream, change.apply(report).build()), 10);
+        table.tryAddReplica(
+                new ChunkId(lease.getFileId(), chunkIndex),
+                new TrackedReplica(stream, change.apply(report).build()),
+                10);
     }
 
     private List<Integer> runPass() {
@@ -116,7 +130,8 @@ class TrackedReplicaTableTest {
         ReplicaReport.Builder report = ReplicaReport.newBuilder()
                 .setFileId(chunkId.fileId())
                 .setChunkIndex(chunkId.chunkIndex())
-                .setState(List.of(ReplicaState.UNSEALED, ReplicaState.UNSEALED, ReplicaState.STALE, ReplicaState.SEALED).get(random.nextInt(4)))
+                .setState(List.of(ReplicaState.UNSEALED, ReplicaState.UNSEALED, ReplicaState.STALE, ReplicaState.SEALED)
+                        .get(random.nextInt(4)))
                 .setVersion(random.nextLong())
                 .setPipelineId(random.nextLong())
                 .setHasWriterVersion(random.nextBoolean())

@@ -31,7 +31,8 @@ class SalvagePlanTest {
                 createSource(1, lease.getEpoch(), lease.getEpoch(), 100, 250),
                 createSource(2, 1L << 32, firstLease.getEpoch(), 0, 100));
 
-        SalvagePlan plan = SalvagePlan.planRestoredFile(driver.getFile("/feed"), "/feed", sources, Set.of(), 0, _ -> false);
+        SalvagePlan plan =
+                SalvagePlan.planRestoredFile(driver.getFile("/feed"), "/feed", sources, Set.of(), 0, _ -> false);
 
         assertThat(plan.source().getEpoch()).isEqualTo(lease.getEpoch());
         assertThat(plan.getLength()).isEqualTo(250);
@@ -46,8 +47,12 @@ class SalvagePlanTest {
                 .getLease();
     }
 
-    private static ChunkScan.Source createSource(int chunkIndex, long version, long packetEpoch, long startOffset, long endOffset) {
-        Progress.Builder extent = Progress.newBuilder().setStartOffset(startOffset).setEndOffset(endOffset).setFlushPoint(endOffset);
+    private static ChunkScan.Source createSource(
+            int chunkIndex, long version, long packetEpoch, long startOffset, long endOffset) {
+        Progress.Builder extent = Progress.newBuilder()
+                .setStartOffset(startOffset)
+                .setEndOffset(endOffset)
+                .setFlushPoint(endOffset);
         ScannedReplica.Builder replica = ScannedReplica.newBuilder()
                 .setVersion(version)
                 .setPacketEpoch(packetEpoch)

@@ -17,7 +17,8 @@ import org.junit.jupiter.api.Test;
 
 class AllocationQueueTest {
     private final Scheduler scheduler = new Scheduler(1);
-    private final EventLoop loop = new SimulatedNetwork(scheduler).addHost("metadata").startProcess().createLoop();
+    private final EventLoop loop =
+            new SimulatedNetwork(scheduler).addHost("metadata").startProcess().createLoop();
     private final List<String> servedNames = new ArrayList<>();
     private final List<MetadataResponse> refusals = new ArrayList<>();
     private boolean hasEditBacklog;
@@ -81,6 +82,7 @@ class AllocationQueueTest {
     }
 
     private static AllocatePipeline.Builder createRequest(int openPipelineCount) {
-        return AllocatePipeline.newBuilder().addAllOpenPipelines(Collections.nCopies(openPipelineCount, Pipeline.getDefaultInstance()));
+        return AllocatePipeline.newBuilder()
+                .addAllOpenPipelines(Collections.nCopies(openPipelineCount, Pipeline.getDefaultInstance()));
     }
 }

@@ -12,8 +12,10 @@ import org.junit.jupiter.api.Test;
 
 class RequestSchedulerTest {
     private final Scheduler scheduler = new Scheduler(1);
-    private final EventLoop loop = new SimulatedNetwork(scheduler).addHost("metadata").startProcess().createLoop();
-    private final RequestScheduler requestScheduler = new RequestScheduler(loop);
+    private final EventLoop loop =
+            new SimulatedNetwork(scheduler).addHost("metadata").startProcess().createLoop();
+    private boolean isEditQueueLong;
+    private final RequestScheduler requestScheduler = new RequestScheduler(loop, () -> isEditQueueLong);
     private final List<String> servedNames = new ArrayList<>();
 
     @Test
@@ -31,6 +33,17 @@ class RequestSchedulerTest {
         assertThat(servedNames.lastIndexOf("burst-0")).isGreaterThan(15 * 5000);
     }
 
+    @Test
+    void longEditQueueStopsOnlyConnectionsWithManyPendingEdits() {
+        RequestScheduler.Share share = requestScheduler.new Share(() -> {});
+        assertThat(share.mayRead(1000)).isTrue();
+
+        isEditQueueLong = true;
+
+        assertThat(share.mayRead(1000)).isFalse();
+        assertThat(share.mayRead(1)).isTrue();
+    }
+
     /** Delivers its requests as a connection does: all at once, unless it is suspended. */
     private final class Sender {
         private final RequestScheduler.Share share = requestScheduler.new Share(this::scheduleDelivery);
@@ -44,7 +57,7 @@ class RequestSchedulerTest {
 
         void scheduleDelivery() {
             loop.execute(() -> {
-                for (; remainingCount > 0 && !share.isSuspended(); remainingCount--) {
+                for (; remainingCount > 0 && share.mayRead(0); remainingCount--) {
                     share.recordRequest();
                     servedNames.add(name);
                 }

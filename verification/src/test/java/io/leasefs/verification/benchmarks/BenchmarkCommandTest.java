@@ -142,17 +142,19 @@ class BenchmarkCommandTest {
     }
 
     @Test
-void emulatedFeedsKeepTheirLeasesThroughBurstsAndFailover() throws Exception {
-    startCommand("bench bursts --chunks 1000 --chunk-servers 30 --leases 200 --sessions 4 --duration 1s --json --events ingest-crash,roll-over+pause-leader,building-loss");
+    void emulatedFeedsKeepTheirLeasesThroughBurstsAndFailover() throws Exception {
+        startCommand(
+                "bench bursts --chunks 1000 --chunk-servers 30 --leases 200 --sessions 4 --duration 1s --json --events ingest-crash,roll-over+pause-leader,building-loss");
 
-    JsonNode report = new ObjectMapper().readTree(waitForOutput(0).getLast());
-    assertThat(report.at("/open_replica_count").asInt()).isGreaterThanOrEqualTo(9 * 200);
-    assertThat(report.at("/events").findValuesAsText("name")).containsExactly("ingest-crash", "roll-over+pause-leader", "building-loss");
-    assertThat(report.at("/events/1/election_count").asInt()).isPositive();
-    assertThat(report.at("/events").findValues("max_seconds")).hasSize(8);
-}
+        JsonNode report = new ObjectMapper().readTree(waitForOutput(0).getLast());
+        assertThat(report.at("/open_replica_count").asInt()).isGreaterThanOrEqualTo(9 * 200);
+        assertThat(report.at("/events").findValuesAsText("name"))
+                .containsExactly("ingest-crash", "roll-over+pause-leader", "building-loss");
+        assertThat(report.at("/events/1/election_count").asInt()).isPositive();
+        assertThat(report.at("/events").findValues("max_seconds")).hasSize(8);
+    }
 
-@Test
+    @Test
     void runsBulkWorkWithEmulatedChunkServersBesideEdits() throws Exception {
         startCommand("bench background --chunks 15600 --chunk-servers 20 --leases 5 --duration 1s --json");
 

@@ -46,11 +46,10 @@ final class RaftMember implements AutoCloseable {
     private static final String GROUP_ID = "metadata";
     private static final long MAINTENANCE_INTERVAL_MILLIS = 100;
 
-/** A running member answers a probe within these rounds of maintenance. */
-private static final long ROUNDS_BEFORE_EARLY_REPLAY = 5;
+    /** A running member answers a probe within these rounds of maintenance. */
+    private static final long ROUNDS_BEFORE_EARLY_REPLAY = 5;
 
-private static final long ROUNDS_PER_COMMIT_HINT = 10;
-
+    private static final long ROUNDS_PER_COMMIT_HINT = 10;
 
     /** Applies if the wall clock is behind the one of an earlier jump. */
     private static final long MIN_OVERRIDE_TERM_STEP = 100;
@@ -379,7 +378,11 @@ private static final long ROUNDS_PER_COMMIT_HINT = 10;
             if (!gate.isOpen()) {
                 probePeers();
             }
-if (roundCount.get() == ROUNDS_BEFORE_EARLY_REPLAY) { startEarlyReplay(); } else if (roundCount.get() % ROUNDS_PER_COMMIT_HINT == 0) { storeCommitHint(); }
+            if (roundCount.get() == ROUNDS_BEFORE_EARLY_REPLAY) {
+                startEarlyReplay();
+            } else if (roundCount.get() % ROUNDS_PER_COMMIT_HINT == 0) {
+                storeCommitHint();
+            }
             if (state.isIncomplete() && gate.isCaughtUp(state.getTerm(), getLastPosition(true))) {
                 state.markComplete();
             }
@@ -395,25 +398,31 @@ if (roundCount.get() == ROUNDS_BEFORE_EARLY_REPLAY) { startEarlyReplay(); } else
     }
 
     /**
- * After a restart of all members, no election precedes the start of the slowest. So a member replays what it knew to be
- * committed meanwhile. It does not beside a running group, which may have given up those entries after an override:
- * a member can drop an entry that it has not applied, and otherwise {@linkplain #stopIfDiverged stops}.
- */
-private void startEarlyReplay() {
-    LogId hint = state.getCommitHintFile().getHint();
-    // Logs with the same term at an index are equal up to it.
-    if (hint.getIndex() > node.getCommitIndex() && logManager.getTerm(hint.getIndex()) == hint.getTerm() && !state.isIncomplete() && !state.hasLostEntries()) {
-        gate.runIfGroupIsStarting(() -> node.raiseCommitIndex(hint.getIndex()));
+     * After a restart of all members, no election precedes the start of the slowest. So a member replays what it knew to be
+     * committed meanwhile. It does not beside a running group, which may have given up those entries after an override:
+     * a member can drop an entry that it has not applied, and otherwise {@linkplain #stopIfDiverged stops}.
+     */
+    private void startEarlyReplay() {
+        LogId hint = state.getCommitHintFile().getHint();
+        // Logs with the same term at an index are equal up to it.
+        if (hint.getIndex() > node.getCommitIndex()
+                && logManager.getTerm(hint.getIndex()) == hint.getTerm()
+                && !state.isIncomplete()
+                && !state.hasLostEntries()) {
+            gate.runIfGroupIsStarting(() -> node.raiseCommitIndex(hint.getIndex()));
+        }
     }
-}
 
-private void storeCommitHint() {
-    long index = node.getCommitIndex();
-    long term = gate.isOpen() && index > state.getImageStore().getLastSnapshotIndex() ? logManager.getTerm(index) : 0;
-    if (term != 0) { state.getCommitHintFile().storeHint(new LogId(index, term)); }
-}
+    private void storeCommitHint() {
+        long index = node.getCommitIndex();
+        long term =
+                gate.isOpen() && index > state.getImageStore().getLastSnapshotIndex() ? logManager.getTerm(index) : 0;
+        if (term != 0) {
+            state.getCommitHintFile().storeHint(new LogId(index, term));
+        }
+    }
 
-/** Includes the configured addresses, because all members that an old disk names may have been replaced. */
+    /** Includes the configured addresses, because all members that an old disk names may have been replaced. */
     private void probePeers() {
         Stream.concat(context.memberAddresses().stream(), Memberships.listAddresses(membership).stream())
                 .distinct()
@@ -451,7 +460,8 @@ private void storeCommitHint() {
     @Override
     public void close() {
         leadershipMonitor.close();
-        maintenanceThread.close(); storeCommitHint();
+        maintenanceThread.close();
+        storeCommitHint();
         bridge.forbidLeadership();
         var shutdown = new CompletableFuture<Status>();
         node.shutdown(shutdown::complete);

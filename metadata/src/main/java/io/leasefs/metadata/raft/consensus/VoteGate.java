@@ -103,14 +103,16 @@ final class VoteGate {
     }
 
     /**
- * Runs {@code action} if the gate is closed, and every member that has answered is starting too. The gate stays closed
- * meanwhile, so {@code action} must not wait for the node's lock.
- */
-synchronized void runIfGroupIsStarting(Runnable action) {
-    if (!isOpen && stalePeers.isEmpty() && !conditionsByPeer.containsValue(Condition.VERIFIED)) { action.run(); }
-}
+     * Runs {@code action} if the gate is closed, and every member that has answered is starting too. The gate stays closed
+     * meanwhile, so {@code action} must not wait for the node's lock.
+     */
+    synchronized void runIfGroupIsStarting(Runnable action) {
+        if (!isOpen && stalePeers.isEmpty() && !conditionsByPeer.containsValue(Condition.VERIFIED)) {
+            action.run();
+        }
+    }
 
-synchronized boolean isOpen() {
+    synchronized boolean isOpen() {
         return isOpen;
     }
 

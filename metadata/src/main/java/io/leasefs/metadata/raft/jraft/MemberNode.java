@@ -50,9 +50,11 @@ public final class MemberNode extends NodeImpl {
     }
 
     /** Makes a follower apply its log up to {@code index}, which must be committed. It avoids the node's lock. */
-public void raiseCommitIndex(long index) { getBallotBox().setLastCommittedIndex(index); }
+    public void raiseCommitIndex(long index) {
+        getBallotBox().setLastCommittedIndex(index);
+    }
 
-/** Returns when the node last heard from a leader or stepped down, on the clock of {@code Utils.monotonicMs}. */
+    /** Returns when the node last heard from a leader or stepped down, on the clock of {@code Utils.monotonicMs}. */
     public long getLastContactMillis() {
         return (long) RaftInternals.LAST_LEADER_TIMESTAMP.getVolatile(this);
     }

@@ -44,13 +44,13 @@ public final class StoredState implements JRaftServiceFactory {
     private static final String LOSS_FILE = "lost-entries";
     private static final String DIVERGENCE_FILE = "diverged";
     private static final String TERM_FILE = "term";
-private static final String COMMIT_HINT_FILE = "commit-hint";
+    private static final String COMMIT_HINT_FILE = "commit-hint";
     private static final String LOG_DIRECTORY = "log";
     private static final String IMAGE_DIRECTORY = "images";
 
     private final Path directory;
     private final TermFile termFile;
-private final CommitHintFile commitHintFile;
+    private final CommitHintFile commitHintFile;
     private final ImageStore imageStore;
     private final SegmentLog log;
     private final Optional<Path> latestSnapshot;
@@ -71,7 +71,7 @@ private final CommitHintFile commitHintFile;
         }
         termFile = new TermFile(directory.resolve(TERM_FILE), context.device(), context.onFatalError());
         commitHintFile = new CommitHintFile(directory.resolve(COMMIT_HINT_FILE));
-imageStore = new ImageStore(
+        imageStore = new ImageStore(
                 directory.resolve(IMAGE_DIRECTORY), RaftSettings.createRaftOptions(), context.imageVerifier());
         latestSnapshot = imageStore.findLatestSnapshot();
         long imageIndex = 0;
@@ -270,9 +270,11 @@ imageStore = new ImageStore(
         return termFile;
     }
 
-    public CommitHintFile getCommitHintFile() { return commitHintFile; }
+    public CommitHintFile getCommitHintFile() {
+        return commitHintFile;
+    }
 
-public SegmentLog getLog() {
+    public SegmentLog getLog() {
         return log;
     }
 

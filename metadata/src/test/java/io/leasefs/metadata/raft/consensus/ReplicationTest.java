@@ -1,16 +1,15 @@
 package io.leasefs.metadata.raft.consensus;
 
-import io.leasefs.metadata.raft.storage.ChecksummedFiles;
-import java.nio.ByteBuffer;
 import static io.leasefs.metadata.raft.consensus.TestGroup.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leasefs.metadata.raft.storage.ChecksummedFiles;
 import io.leasefs.metadata.raft.transport.MemberMessages;
 import io.leasefs.protocol.io.DurableFiles;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
-import io.leasefs.testkit.ExpectedFailure;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -201,7 +200,6 @@ class ReplicationTest {
 
     /** The stopped member stands for one that is still loading its image. */
     @Test
-    
     void restartedMemberReplaysItsLogWhileAnotherIsStarting() throws IOException {
         try (var group = new TestGroup(directory, 3, TestGroup.NO_IMAGES)) {
             group.commitEntries(20);
@@ -210,28 +208,35 @@ class ReplicationTest {
             TestMember member = group.members.getFirst();
 
             TestGroup.startMembers(group.members.subList(0, 2));
-            waitUntil("the member has replayed its log", () -> member.stateMachine.entries.containsAll(group.acknowledgedEntries));
+            waitUntil(
+                    "the member has replayed its log",
+                    () -> member.stateMachine.entries.containsAll(group.acknowledgedEntries));
 
-TestGroup.startMembers(group.members.subList(2, 3));
-group.commitEntries(20);
-group.assertAcknowledgedEntriesEverywhere();
+            TestGroup.startMembers(group.members.subList(2, 3));
+            group.commitEntries(20);
+            group.assertAcknowledgedEntriesEverywhere();
         }
     }
 
-/** An old copy of the log may hold other entries at the index of a newer hint. */
-@Test
-void restartedMemberIgnoresCommitHintOfOtherLog() throws IOException {
-    try (var group = new TestGroup(directory, 3, TestGroup.NO_IMAGES)) {
-        group.commitEntries(20);
-        group.assertAcknowledgedEntriesEverywhere();
-        group.members.forEach(TestMember::stop);
-        TestMember member = group.members.getFirst();
-        ChecksummedFiles.writeChecksummedFile(member.directory.resolve("raft/commit-hint"), ByteBuffer.allocate(2 * Long.BYTES).putLong(10).putLong(1000).array());
+    /** An old copy of the log may hold other entries at the index of a newer hint. */
+    @Test
+    void restartedMemberIgnoresCommitHintOfOtherLog() throws IOException {
+        try (var group = new TestGroup(directory, 3, TestGroup.NO_IMAGES)) {
+            group.commitEntries(20);
+            group.assertAcknowledgedEntriesEverywhere();
+            group.members.forEach(TestMember::stop);
+            TestMember member = group.members.getFirst();
+            ChecksummedFiles.writeChecksummedFile(
+                    member.directory.resolve("raft/commit-hint"),
+                    ByteBuffer.allocate(2 * Long.BYTES)
+                            .putLong(10)
+                            .putLong(1000)
+                            .array());
 
-        TestGroup.startMembers(List.of(member));
-        waitUntil("the member has probed the others", () -> member.getMaintenanceRoundCount() > 10);
+            TestGroup.startMembers(List.of(member));
+            waitUntil("the member has probed the others", () -> member.getMaintenanceRoundCount() > 10);
 
-        assertThat(member.stateMachine.entries).isEmpty();
+            assertThat(member.stateMachine.entries).isEmpty();
+        }
     }
-}
 }
