@@ -1,5 +1,7 @@
 package io.leasefs.client.playback;
 
+import java.util.Map;
+import java.util.HashMap;
 import static io.leasefs.media.splice.Transition.CONTINUATION;
 import static io.leasefs.media.splice.Transition.HANDOVER;
 import static io.leasefs.media.splice.Transition.RESTART;
@@ -52,6 +54,9 @@ final class PiecePlanner {
     private final List<Selection> selections = new ArrayList<>();
     private final List<Piece> pieces = new ArrayList<>();
 
+    /** For a selected run, one that ends at the same time, such as the drained spool of its recorder. */
+    private final Map<Run, Run> copiesByRun = new HashMap<>();
+
     private PiecePlanner(TimeRange range, TimeRange limit, boolean isFollowing) {
         fromMillis = range.start().toEpochMilli();
         toMillis = range.end().toEpochMilli();
@@ -86,7 +91,12 @@ final class PiecePlanner {
         for (int index = 0; index < runs.size(); index++) {
             Run run = runs.get(index);
             if (previous == null || previous.clockStepCount() != run.clockStepCount()) {
-                selections.add(new Selection(run, fromMillis, false, false, List.of()));
+                boolean isContinuation = previous != null
+                        && previous.endMillis() <= toMillis
+                        && run.startMillis() >= fromMillis
+                        && run.file().equals(previous.file())
+                        && continuesRun(previous, run);
+                selections.add(new Selection(run, fromMillis, false, isContinuation, List.of()));
             } else if (run.isEstimated()
                     || previous.isEstimated()
                     || run.startMillis() >= previous.endMillis() - ROUNDING_MILLIS) {
@@ -108,6 +118,9 @@ final class PiecePlanner {
                                         false,
                                         listSuccessors(previous, runs, index)));
             } else {
+                if (run.endMillis() >= previous.endMillis() - ROUNDING_MILLIS && !isFollowing) {
+                    copiesByRun.put(previous, run);
+                }
                 continue;
             }
             previous = run;
@@ -181,6 +194,9 @@ final class PiecePlanner {
         for (int index : indexes) {
             Selection selection = selections.get(index);
             Junction junction = junctions.get(index).orElse(null);
+            if (junction == null && !selection.isContinuation && !selection.overlapsPrevious) {
+                extendLastPiece();
+            }
             Cut start = junction == null ? starts.get(index) : junction.start();
             Cut end = ends.get(index);
             if (start.offset() >= end.offset() || start.timeMillis() >= toMillis) {
@@ -201,6 +217,29 @@ final class PiecePlanner {
                         && pieces.get(pieces.size() - 1).run().equals(selections.get(index - 1).run);
                 pieces.add(new Piece(selection.run, start, end, isContinuation ? CONTINUATION : RESTART));
             }
+        }
+        extendLastPiece();
+    }
+
+    /** Before a gap, ends with the copy of the last run if that has more. Frames that arrive together have the same time. */
+    private void extendLastPiece() throws IOException {
+        Piece piece = pieces.isEmpty() ? null : pieces.get(pieces.size() - 1);
+        Run copy = piece == null ? null : copiesByRun.remove(piece.run());
+        if (piece == null
+                || copy == null
+                || piece.end().offset() < piece.run().endOffset()
+                || copy.endMillis() >= toMillis
+                || copy.startMillis() < piece.start().timeMillis()) {
+            return;
+        }
+        Junction junction = FootageClient.waitForResult(MarkSearch.findKeyFrame(copy, copy.startOffset())
+                        .thenCompose(start -> JunctionSearch.findJunction(copy, start, List.of(piece.run()))))
+                .orElse(null);
+        if (junction != null
+                && !junction.start().hasLeadingFrames()
+                && copy.endOffset() - junction.start().offset() > piece.end().offset() - junction.end().offset()) {
+            endPiecesAt(junction, List.of());
+            pieces.add(new Piece(copy, junction.start(), copy.getEnd(), HANDOVER));
         }
     }
 

@@ -92,6 +92,7 @@ final class RunCatalog implements AutoCloseable {
         Iterator<List<CaptureMark>> marks = MarkReader.readMarks(unreadRanges).iterator();
         var untimedFiles = new ArrayList<Recording>();
         int clockStepCount = 0;
+        CaptureRun previous = CaptureRun.getDefaultInstance();
         for (int index = 0; index < files.size(); index++) {
             Recording file = files.get(index);
             List<CaptureRun> fileRuns = expandRuns(summaries.get(index), marks);
@@ -100,7 +101,8 @@ final class RunCatalog implements AutoCloseable {
             }
             for (int runIndex = 0; runIndex < fileRuns.size(); runIndex++) {
                 CaptureRun run = fileRuns.get(runIndex);
-                clockStepCount += run.getIsClockStep() ? 1 : 0;
+                clockStepCount += run.getIsClockStep() && !repeatsClockStep(previous, run) ? 1 : 0;
+                previous = run;
                 boolean isLive = file.getEntry().getIsOpen() && runIndex == fileRuns.size() - 1;
                 if (!run.getNeedsMarks() && (isLive || CaptureRuns.overlapsRange(run, fromMillis, toMillis))) {
                     runs.add(new Run(
@@ -119,6 +121,12 @@ final class RunCatalog implements AutoCloseable {
         if (includesEstimates) {
             runs.addAll(0, Estimates.estimateRuns(untimedFiles, fromMillis, toMillis));
         }
+    }
+
+    /** The first key frame after a step repeats its flag, also in each of two files that overlap there. */
+    private static boolean repeatsClockStep(CaptureRun previous, CaptureRun run) {
+        return previous.getIsClockStep()
+                && (run.getStartMillis() >= previous.getEndMillis() || run.getStartMillis() == previous.getStartMillis());
     }
 
     /** The leader does not know the feeds of all files. Two directories with other frames for the same time have one each. */

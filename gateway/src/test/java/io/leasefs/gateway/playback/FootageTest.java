@@ -1,5 +1,6 @@
 package io.leasefs.gateway.playback;
 
+import io.leasefs.testkit.ExpectedFailure;
 import static io.leasefs.gateway.playback.TestFeed.createRange;
 import static io.leasefs.gateway.playback.TestFeed.getSeconds;
 import static io.leasefs.gateway.playback.TestFeed.getTime;
@@ -281,6 +282,44 @@ class FootageTest {
         feed.recordFile(fragmented, 0.03);
 
         assertThat(decodeClip(3.1, 8)).isEqualTo(fragmented.frames().subList(40, 200));
+    }
+
+    @Test
+    void keepsFramesBetweenBackwardClockStepAndNextKeyFrame() throws Exception {
+        Source source = feed.encodeSource(Format.TS, 6, " -g 50");
+        Upload upload = feed.startUpload(source);
+        upload.writeSeconds(0, 3, 0);
+        upload.writeSeconds(3, 6, -10);
+        upload.writer.closeAtEnd();
+
+        assertThat(decodeClip(-20, 20)).isEqualTo(source.frames());
+    }
+
+    @Test
+    @ExpectedFailure("equal times without a common frame count as two encodings of the same footage")
+    void keepsFootageOfRecorderWhoseClockWasAheadAtTakeover() throws Exception {
+        Source source = feed.encodeSource(Format.TS, 20, " -bf 0");
+        Upload primary = feed.startUpload(source);
+        primary.writeSeconds(0, 4, 14);
+        primary.writer.closeAtEnd();
+        feed.recordFile(feed.remuxSource(source, 3), 3);
+
+        assertThat(decodeClip(0, 30)).containsAll(source.frames());
+    }
+
+    @Test
+    void endsWithCopyThatHasMoreFramesOfSameTime() throws Exception {
+        Source source = feed.encodeSource(Format.TS, 4, " -an -bf 0");
+        Upload primary = feed.startUpload(source);
+        primary.writeSeconds(0, 3, 0);
+        primary.writer.closeAtEnd();
+        Source rest = feed.remuxSource(source, 1);
+        Upload copy = feed.startUpload(rest);
+        copy.writeSeconds(0, 2, 1);
+        copy.writer.write(ByteBuffer.wrap(rest.units().get(50)));
+        copy.writer.closeAtEnd();
+
+        assertThat(decodeClip(0, 20)).isEqualTo(source.frames().subList(0, 76));
     }
 
     @Test

@@ -291,7 +291,9 @@ public final class CaptureTimer {
                 mark.isKeyFrame() && !mark.precedesKeyFrame() && offset - mark.offset() <= PROGRAM_TABLE_BYTES;
         // A key frame without a mark of its own starts where the previous file has ended. Otherwise the two would seem
         // to overlap.
-        return isOwnMark || lastEndMark == null || lastEndMark.offset() < offset - 1
+        // In a stream of small key frames, the nearest mark can be that of a later one.
+        boolean continuesFile = lastEndMark != null && lastEndMark.offset() == offset - 1 && !mark.isDiscontinuity();
+        return (isOwnMark && !continuesFile) || lastEndMark == null || lastEndMark.offset() < offset - 1
                 ? new TimeMark(offset, mark.timeMillis(), true, mark.isDiscontinuity(), mark.isClockStep(), false)
                 : new TimeMark(offset, lastEndMark.timeMillis(), true, false, false, false);
     }
