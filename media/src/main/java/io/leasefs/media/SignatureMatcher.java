@@ -1,5 +1,8 @@
 package io.leasefs.media;
 
+import java.lang.invoke.VarHandle;
+import java.lang.invoke.MethodHandles;
+import java.nio.ByteOrder;
 import io.leasefs.media.matroska.MatroskaParser;
 import io.leasefs.media.matroska.MatroskaSignatures;
 import io.leasefs.media.mp4.FragmentedMp4Parser;
@@ -59,6 +62,9 @@ final class SignatureMatcher {
 
     /** The distance from the start of an M2TS packet to its sync byte. */
     private static final int MAX_SYNC_DISTANCE = 4;
+
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long LOW_BITS = 0x0101_0101_0101_0101L;
 
     private static final int BOX_KIND = 1;
     private static final int ELEMENT_KIND = 2;
@@ -137,6 +143,9 @@ final class SignatureMatcher {
             return firstIndex;
         }
         for (int index = firstIndex; index < limit - MAX_SYNC_DISTANCE; index++) {
+            if (isInContainer && (index - firstIndex) % Long.BYTES == 0) {
+                index = skipWordsWithoutStreamStart(window, index, limit);
+            }
             int kinds = KINDS_BY_FIRST_BYTE[window[index] & 0xFF]
                     & KINDS_BY_FIFTH_BYTE[window[index + MAX_SYNC_DISTANCE] & 0xFF];
             if (kinds != 0 && mayMatch(kinds, window, index, isInContainer)) {
@@ -175,6 +184,26 @@ final class SignatureMatcher {
             signature = matchRules(BEFORE_MOVIE, header, 0, true);
         }
         return signature == null || !allowsContainer(signature.format) ? null : signature.selectParser(null, listener);
+    }
+
+    /** Tests eight offsets per step for two bytes of each of the {@link #STREAM_STARTS}. It leaves at least one word. */
+    private static int skipWordsWithoutStreamStart(byte[] window, int firstIndex, int limit) {
+        int index = firstIndex;
+        for (; index + 2 * Long.BYTES <= limit; index += Long.BYTES) {
+            long first = (long) WORDS.get(window, index);
+            long next = (long) WORDS.get(window, index + Long.BYTES);
+            long second = first >>> Byte.SIZE | next << (Long.SIZE - Byte.SIZE);
+            long fifth = first >>> Integer.SIZE | next << Integer.SIZE;
+            // A byte of these is 0 at an offset that may start a table packet, an EBML header or an ftyp box.
+            long table = (first ^ (SYNC_BYTE * LOW_BITS)) | ((second & ~(0x20 * LOW_BITS)) ^ ('@' * LOW_BITS));
+            long header = (first ^ (0x1A * LOW_BITS)) | (second ^ (0x45 * LOW_BITS));
+            long box = first | (fifth ^ ('f' * LOW_BITS));
+            long borrows = ((table - LOW_BITS) & ~table) | ((header - LOW_BITS) & ~header) | ((box - LOW_BITS) & ~box);
+            if ((borrows & (LOW_BITS << (Byte.SIZE - 1))) != 0) {
+                break;
+            }
+        }
+        return index;
     }
 
     private static boolean mayMatch(int kinds, byte[] window, int index, boolean isInContainer) {

@@ -1,5 +1,6 @@
 package io.leasefs.cli.admin;
 
+import io.leasefs.protocol.wire.IngestServerStatus;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
@@ -57,6 +58,7 @@ final class AdminStatusCommand extends ConnectedCommand {
         if (leaderStatus.isPresent()) {
             stdout.printLine("");
             printChunkServers(leaderStatus.get().getStorage().getServersList());
+            printIngestServers(leaderStatus.get().getIngest().getServersList());
             stdout.printLine("");
             stdout.printFields(getCounters(leaderStatus.get()));
         }
@@ -85,6 +87,25 @@ final class AdminStatusCommand extends ConnectedCommand {
             stdout.printLine("");
             stdout.printTable(rows);
         }
+    }
+
+    private void printIngestServers(List<IngestServerStatus> servers) throws IOException {
+        if (!servers.isEmpty()) {
+            var rows = new ArrayList<>(List.of(List.of("INGEST SERVER", "FAILURE DOMAIN", "STATE", "FEEDS", "MAX FEEDS")));
+            servers.forEach(server -> rows.add(
+                    getFields(server).values().stream().map(String::valueOf).toList()));
+            stdout.printLine("");
+            stdout.printTable(rows);
+        }
+    }
+
+    private static ImmutableMap<String, Object> getFields(IngestServerStatus server) {
+        return ImmutableMap.of(
+                "name", server.getName(),
+                "failure_domain", server.getFailureDomain(),
+                "state", !server.getIsLive() ? "down" : server.getIsStopping() ? "stopping" : "live",
+                "feeds", server.getFeedCount(),
+                "max_feeds", server.getMaxFeedCount());
     }
 
     private static String describeState(NodeStatus gateway) {
@@ -165,6 +186,13 @@ final class AdminStatusCommand extends ConnectedCommand {
         }
         json.writeEndArray();
         Diagnosis diagnosis = group.createDiagnosis();
+        json.writeArrayFieldStart("ingest_servers");
+        for (IngestServerStatus server : leaderStatus.orElse(ClusterStatus.getDefaultInstance()).getIngest().getServersList()) {
+            json.writeStartObject();
+            StandardOutput.writeFields(json, getFields(server));
+            json.writeEndObject();
+        }
+        json.writeEndArray();
         json.writeArrayFieldStart("gateways");
         for (NodeStatus gateway : diagnosis.listGateways()) {
             json.writeStartObject();

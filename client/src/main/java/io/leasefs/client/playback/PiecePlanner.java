@@ -106,17 +106,7 @@ final class PiecePlanner {
                         new Selection(run, fromMillis, false, isContinuation, listSuccessors(previous, runs, index)));
             } else if (run.endMillis() > previous.endMillis() + 2 * ROUNDING_MILLIS
                     && previous.endMillis() < toMillis) {
-                selections.add(
-                        tryResumeSelection(run)
-                                ? new Selection(run, fromMillis, false, true, List.of())
-                                : new Selection(
-                                        run,
-                                        isFollowing
-                                                ? previous.endMillis() + SKEW_MILLIS
-                                                : Math.max(fromMillis, previous.endMillis() - SKEW_MILLIS),
-                                        true,
-                                        false,
-                                        listSuccessors(previous, runs, index)));
+                selections.add(selectOverlappingRun(previous, runs, index));
             } else {
                 if (run.endMillis() >= previous.endMillis() - ROUNDING_MILLIS && !isFollowing) {
                     copiesByRun.put(previous, run);
@@ -127,10 +117,28 @@ final class PiecePlanner {
         }
     }
 
+    private Selection selectOverlappingRun(Run previous, List<Run> runs, int index) {
+        Run run = runs.get(index);
+        if (isFollowing) {
+            return new Selection(run, previous.endMillis() + SKEW_MILLIS, true, false, List.of());
+        }
+        if (tryResumeSelection(run)) {
+            return new Selection(run, fromMillis, false, true, List.of());
+        }
+        // Without a common frame, a short overlap is more likely an error of the times.
+        boolean isOverlap = previous.endMillis() - run.startMillis() > MAX_SEARCHED_GAP_MILLIS;
+        return new Selection(
+                run,
+                isOverlap ? Math.max(fromMillis, previous.endMillis() - SKEW_MILLIS) : fromMillis,
+                isOverlap,
+                false,
+                listSuccessors(previous, runs, index));
+    }
+
     /** If {@code run} continues a recent selection without a pause, removes the later ones, whose time those two cover. */
     private boolean tryResumeSelection(Run run) {
         for (int index = selections.size() - 2;
-                !isFollowing && index >= Math.max(0, selections.size() - 1 - MAX_SEARCHED_RUN_COUNT);
+                index >= Math.max(0, selections.size() - 1 - MAX_SEARCHED_RUN_COUNT);
                 index--) {
             Run earlier = selections.get(index).run;
             if (!run.isDiscontinuity()

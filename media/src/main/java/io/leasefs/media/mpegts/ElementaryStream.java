@@ -102,6 +102,23 @@ final class ElementaryStream {
         return event;
     }
 
+    /** Like {@link #addPacket}, for the next packet of a video frame if it has only payload. Returns false for any other. */
+    boolean tryAddFullPacket(TransportPacket packet, long offset) {
+        long fingerprint = packet.getFingerprint();
+        int expectedHeader = TransportPacket.createPlainHeader(pid, (int) (lastFingerprint >>> Integer.SIZE) + 1);
+        if ((int) (fingerprint >>> Integer.SIZE) != expectedHeader
+                || unitPrefix != null
+                || isSection
+                || isLastPacketStuffed
+                || !codec.isVideo()) {
+            return false;
+        }
+        lastFingerprint = fingerprint;
+        lastPacketOffset = offset;
+        unitBytes += TransportPacket.PACKET_BYTES - TransportPacket.HEADER_BYTES;
+        return true;
+    }
+
     /** Returns whether the current frame can have further packets. */
     boolean isOpen() {
         return !isSection && (unitBytes != declaredUnitBytes || codec.isVideo() || hasSplitFrames);

@@ -151,9 +151,11 @@ final class KeyFrameFinder {
     }
 
     void addPayload(int pid, TransportPacket packet) {
-        Track track = tracksByPid.get(pid);
+        Track track = primaryTrack != null && primaryTrack.pid == pid && primaryTrack.frame != null
+                ? primaryTrack
+                : tracksByPid.get(pid);
         if (track != null && track.frame != null) {
-            if (track.framePrefix.remaining() >= packet.getPayloadBytes()) {
+            if (track.framePrefix.hasRemaining() && track.framePrefix.remaining() >= packet.getPayloadBytes()) {
                 track.framePrefix.put(packet.getPayload());
             } else {
                 track.framePrefix.limit(track.framePrefix.position());

@@ -66,6 +66,9 @@ final class Multiplex {
     /** The first video stream, or without one the first stream. */
     private @Nullable ElementaryStream primaryStream;
 
+    /** The only open stream, if the last packet is one of its own and the end of that packet is the only candidate. */
+    private @Nullable ElementaryStream extensibleStream;
+
     private int primaryFrameCountSinceBoundary;
     private long lastPacketEndOffset;
 
@@ -102,6 +105,7 @@ final class Multiplex {
     /** Forgets all frames, and keeps the tables and parameter sets. */
     void startStreams(long offset, boolean isStreamStart) {
         streams.clear();
+        extensibleStream = null;
         openStreams.clear();
         candidates.clear();
         primaryStream = null;
@@ -122,6 +126,28 @@ final class Multiplex {
     /** Reports the last boundary before an interruption. Unless {@code isComplete}, a frame needs a sign of its end. */
     void endStreams(boolean isComplete) {
         endStreams(lastPacketEndOffset, isComplete);
+    }
+
+    /**
+     * Has the effect of {@link #addPacket} on a packet that only extends the video frame of the previous one, as nine in ten do. Returns
+     * false for any other.
+     */
+    boolean tryExtendFrame(TransportPacket packet, long startOffset) {
+        ElementaryStream stream = extensibleStream;
+        long endOffset = startOffset + layout.totalBytes;
+        if (stream == null
+                || endOffset - listener.getBoundary() >= MAX_BOUNDARY_DISTANCE_BYTES
+                || !stream.tryAddFullPacket(packet, startOffset)) {
+            return false;
+        }
+        keyFrameFinder.refuteKeyFrames(startOffset);
+        keyFrameFinder.addPayload(stream.pid, packet);
+        candidates.clear();
+        candidates.addLast(endOffset);
+        stream.refutableOffset = endOffset;
+        videoEndOffset = endOffset;
+        endPacket(endOffset);
+        return true;
     }
 
     void addPacket(TransportPacket packet, long startOffset) {
@@ -146,10 +172,7 @@ final class Multiplex {
             }
             candidates.addLast(endOffset);
         }
-        lastPacketEndOffset = endOffset;
-        if (endOffset - primaryFrameOffset > MAX_FRAME_START_AGE_BYTES) {
-            primaryFrameOffset = -1;
-        }
+        endPacket(endOffset);
         if (endOffset - listener.getBoundary() >= SHORT_PAUSE_BYTES) {
             closePausedStreams(endOffset - SHORT_PAUSE_BYTES);
         }
@@ -160,6 +183,8 @@ final class Multiplex {
         if (endOffset - listener.getBoundary() >= MAX_BOUNDARY_DISTANCE_BYTES) {
             forceBoundaryAt(endOffset);
         }
+        ElementaryStream stream = openStreams.size() == 1 ? openStreams.iterator().next() : null;
+        extensibleStream = stream != null && stream.refutableOffset == endOffset && candidates.size() == 1 ? stream : null;
     }
 
     /** Takes a pause for the end of a frame, or else accepts a partial frame, if more than one video frame follows the last boundary. */
@@ -187,6 +212,13 @@ final class Multiplex {
         return Math.min(
                 candidates.isEmpty() ? Long.MAX_VALUE : candidates.getFirst(),
                 primaryFrameOffset > listener.getBoundary() ? primaryFrameOffset : Long.MAX_VALUE);
+    }
+
+    private void endPacket(long endOffset) {
+        lastPacketEndOffset = endOffset;
+        if (endOffset - primaryFrameOffset > MAX_FRAME_START_AGE_BYTES) {
+            primaryFrameOffset = -1;
+        }
     }
 
     private void addTablePacket(TransportPacket packet, boolean hasPayload, long startOffset) {
@@ -334,6 +366,7 @@ final class Multiplex {
     }
 
     private void closeStreams(Predicate<ElementaryStream> hasEnded) {
+        extensibleStream = null;
         for (ElementaryStream stream : openStreams.stream().filter(hasEnded).toList()) {
             openStreams.remove(stream);
             keyFrameFinder.endFrame(stream.pid);

@@ -41,6 +41,11 @@ record TransportPacket(ByteBuffer bytes, int startIndex) {
         payload.position(payload.position() + payloadBytes);
     }
 
+    /** Returns the four bytes of a packet that starts no unit, and has only unscrambled payload. */
+    static int createPlainHeader(int pid, int counter) {
+        return SYNC_BYTE << 24 | pid << Byte.SIZE | PAYLOAD_FLAG | (counter & COUNTER_MASK);
+    }
+
     int getPid() {
         return bytes.getShort(startIndex + 1) & PID_MASK;
     }

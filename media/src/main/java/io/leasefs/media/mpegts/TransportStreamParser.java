@@ -48,19 +48,15 @@ public final class TransportStreamParser implements ContainerParser {
     public boolean parseBytes(ByteBuffer bytes) {
         while (bytes.remaining() > layout.prefixBytes) {
             var packet = new TransportPacket(bytes, bytes.position() + layout.prefixBytes);
-            if (bytes.get(packet.startIndex()) != SYNC_BYTE) {
-                return false;
+            if (bytes.remaining() < layout.totalBytes || !multiplex.tryExtendFrame(packet, offset)) {
+                if (!hasValidHeader(packet, bytes.remaining())) {
+                    return false;
+                }
+                if (bytes.remaining() < layout.totalBytes) {
+                    break;
+                }
+                multiplex.addPacket(packet, offset);
             }
-            if (bytes.remaining() > layout.prefixBytes + TransportPacket.HEADER_BYTES
-                    && !packet.isWellFormed()
-                    && !packet.hasError()
-                    && packet.getPid() != TransportPacket.NULL_PID) {
-                return false;
-            }
-            if (bytes.remaining() < layout.totalBytes) {
-                break;
-            }
-            multiplex.addPacket(packet, offset);
             bytes.position(bytes.position() + layout.totalBytes);
             offset += layout.totalBytes;
         }
@@ -113,5 +109,14 @@ public final class TransportStreamParser implements ContainerParser {
     @Override
     public void forceBoundary() {
         multiplex.forceBoundary();
+    }
+
+    /** Tests as much of the header as the {@code byteCount} bytes from the start of the packet's prefix have. */
+    private boolean hasValidHeader(TransportPacket packet, int byteCount) {
+        return packet.bytes().get(packet.startIndex()) == SYNC_BYTE
+                && (byteCount <= layout.prefixBytes + TransportPacket.HEADER_BYTES
+                        || packet.isWellFormed()
+                        || packet.hasError()
+                        || packet.getPid() == TransportPacket.NULL_PID);
     }
 }

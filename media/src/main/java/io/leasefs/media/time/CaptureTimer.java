@@ -120,6 +120,7 @@ public final class CaptureTimer {
 
     /** The frames end at the last boundary. */
     public void interruptStream() {
+        settleCameraBurst(Long.MAX_VALUE);
         if (!isInterrupted) {
             addEndMark(boundary);
         }
@@ -252,6 +253,7 @@ public final class CaptureTimer {
 
     /** Returns the time of the frame, fragment or cluster at the entry point {@code offset}, or 0 if its arrival gives that time or it is unknown. */
     public long findFrameTime(long offset) {
+        settleCameraBurst(offset);
         for (FrameTimes frame : Lists.reverse(recentFrames)) {
             if (frame.offset <= offset) {
                 return frame.arrivalMillis - frame.endMillis > Backlog.MAX_JITTER_MILLIS ? frame.startMillis : 0;
@@ -277,6 +279,7 @@ public final class CaptureTimer {
 
     /** Returns the mark for the first byte of a file that starts at the key frame at {@code offset}. */
     public @Nullable TimeMark findStartMark(long offset) {
+        settleCameraBurst(offset + MAX_TABLE_BYTES);
         usedEndOffset = Math.max(usedEndOffset, offset + MAX_TABLE_BYTES);
         Map.Entry<Long, TimeMark> next = marksByOffset.ceilingEntry(offset);
         Map.Entry<Long, TimeMark> entry =
@@ -300,6 +303,7 @@ public final class CaptureTimer {
 
     /** Returns the mark for the last byte before the boundary {@code endOffset}, or null if no frame precedes it. */
     public @Nullable TimeMark findEndMark(long endOffset) {
+        settleCameraBurst(endOffset);
         lastEndMark = computeEndMark(endOffset);
         return lastEndMark;
     }
@@ -395,10 +399,24 @@ public final class CaptureTimer {
             return;
         }
         current.addFrame(frame, arrivalMillis);
-        if (current.hasEnded()) {
-            changeTimes(current.getOffset(), current::correctTime);
-            burst = null;
+        if (current.hasEnded() || current.exceedsLimits()) {
+            endBurst(current, current.hasEnded() || (trustsTimestamps && current.isShort()));
         }
+    }
+
+    /** The marks below {@code endOffset} are needed. A camera sends no copy of a file, so its burst needs no later frames as evidence. */
+    private void settleCameraBurst(long endOffset) {
+        InitialBurst current = burst;
+        if (trustsTimestamps && current != null && current.getOffset() >= usedEndOffset && current.getOffset() < endOffset) {
+            endBurst(current, true);
+        }
+    }
+
+    private void endBurst(InitialBurst current, boolean isLive) {
+        if (isLive) {
+            changeTimes(current.getOffset(), current::correctTime);
+        }
+        burst = null;
     }
 
     /** {@code function} maps an offset and its time to the new time. A buffered frame ends at the start of the next one. */

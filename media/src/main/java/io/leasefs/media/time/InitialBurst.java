@@ -5,8 +5,8 @@ import java.util.TreeMap;
 
 /** The first frames of a stream, which ffmpeg holds while it probes its input. Their times follow from the frames that come on time. */
 final class InitialBurst {
-    /** A longer burst is the copy of a file, which keeps its arrival times. */
-    private static final long MAX_DURATION_MILLIS = 10_000;
+    /** A longer burst is the copy of a file, which keeps its arrival times. HLS starts with three segments. */
+    private static final long MAX_DURATION_MILLIS = 31_000;
 
     /** A recorder delays the first flush until it has passed. */
     private static final long WINDOW_MILLIS = 400;
@@ -47,13 +47,21 @@ final class InitialBurst {
     }
 
     boolean hasEnded() {
-        return backlog.hasEnded() || mediaMillis > MAX_DURATION_MILLIS || mediaMillisByOffset.size() > MAX_FRAME_COUNT;
+        return backlog.hasEnded();
+    }
+
+    boolean exceedsLimits() {
+        return !isShort() || mediaMillisByOffset.size() > MAX_FRAME_COUNT;
+    }
+
+    boolean isShort() {
+        return datedStartMillis - startMillis <= MAX_DURATION_MILLIS;
     }
 
     /** Returns the time of the frame at {@code offset}, which was dated {@code timeMillis} by its arrival. */
     long correctTime(long offset, long timeMillis) {
         Long frameMillis = mediaMillisByOffset.get(offset);
-        return frameMillis != null && backlog.hasEnded() && datedStartMillis - startMillis > Backlog.MAX_JITTER_MILLIS
+        return frameMillis != null && datedStartMillis - startMillis > Backlog.MAX_JITTER_MILLIS
                 ? Math.min(timeMillis, Math.max(earliestMillis, startMillis + frameMillis))
                 : timeMillis;
     }

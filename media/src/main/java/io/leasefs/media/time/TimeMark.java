@@ -19,7 +19,7 @@ public record TimeMark(
         return new TimeMark(offset, newMillis, isKeyFrame, isDiscontinuity, isClockStep, precedesKeyFrame);
     }
 
-    TimeMark withDiscontinuity() {
+    public TimeMark withDiscontinuity() {
         return new TimeMark(offset, timeMillis, isKeyFrame, true, isClockStep, precedesKeyFrame);
     }
 

@@ -90,8 +90,13 @@ class CaptureTimerTest {
         timer.trustTimestamps();
         addFrames(0, 1500, index -> 6000 * (index / 150 + 1));
 
+        timer.findStartMark(0);
+
         assertThat(countDiscontinuities()).isEqualTo(1);
-        assertThat(listKeyFrameTimes().get(59)).isBetween(58_900L, 59_100L);
+        assertThat(listKeyFrameTimes()).hasSize(60);
+        for (int second = 0; second < 60; second++) {
+            assertThat(listKeyFrameTimes().get(second) - 1000 * second).isBetween(0L, 100L);
+        }
     }
 
     @Test

@@ -20,6 +20,7 @@ public final class PlannedFile {
     private final long periodMillis;
     private final ByteString header;
     private final long startOffset;
+    private final boolean repeatsFrames;
     private final ArrayDeque<FlushTarget> targets = new ArrayDeque<>();
     private final NavigableMap<Long, Replacement> replacementsByOffset;
     private long acknowledgedOffset;
@@ -33,12 +34,14 @@ public final class PlannedFile {
             long periodMillis,
             ByteString header,
             long startOffset,
+            boolean repeatsFrames,
             NavigableMap<Long, Replacement> replacementsByOffset) {
         this.replacementsByOffset = replacementsByOffset;
         this.isUnparsed = isUnparsed;
         this.periodMillis = periodMillis;
         this.header = header;
         this.startOffset = startOffset;
+        this.repeatsFrames = repeatsFrames;
         acknowledgedOffset = startOffset;
     }
 
@@ -57,6 +60,11 @@ public final class PlannedFile {
 
     public long getStartOffset() {
         return startOffset;
+    }
+
+    /** Returns whether the previous file has its first frames too. */
+    boolean repeatsFrames() {
+        return repeatsFrames;
     }
 
     public long getAcknowledgedOffset() {

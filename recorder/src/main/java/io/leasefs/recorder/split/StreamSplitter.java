@@ -234,7 +234,8 @@ public final class StreamSplitter {
 
     /** Returns the capture time of the header of {@code file}, or null if it has no header or no time. */
     public @Nullable TimeMark findHeaderMark(PlannedFile file) {
-        return file.getHeader().isEmpty() ? null : scan.getTimer().findStartMark(file.getStartOffset());
+        TimeMark mark = file.getHeader().isEmpty() ? null : scan.getTimer().findStartMark(file.getStartOffset());
+        return mark != null && file.repeatsFrames() ? mark.withDiscontinuity() : mark;
     }
 
     /** Returns the capture times of the input that a flush of {@code file} at {@code target} adds, in offset order. */

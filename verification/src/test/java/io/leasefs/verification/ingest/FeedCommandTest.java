@@ -45,6 +45,10 @@ class FeedCommandTest extends IngestFixture {
         assertThat(feed.get("state").asText()).isEqualTo("recording");
         assertThat(feed.get("receivers").toString()).isEqualTo("[\"ingest-1\"]");
 
+        assertThat(cluster.commands().runCommand("admin", "status").getText()).containsPattern("ingest-1 .*live");
+        assertThat(cluster.commands().runCommand("admin", "status", "--json").parseJson().at("/ingest_servers/0/state").asText())
+                .isEqualTo("live");
+
         runFeed("pause", "/cameras/a%b").assertSuccess();
         waitUntil("the child has exited", () -> listChildren().isEmpty());
         runFeed("set", "/cameras/a%b", "--segment-time", "1m").assertSuccess();
