@@ -1,8 +1,5 @@
 package io.leasefs.media;
 
-import java.lang.invoke.VarHandle;
-import java.lang.invoke.MethodHandles;
-import java.nio.ByteOrder;
 import io.leasefs.media.matroska.MatroskaParser;
 import io.leasefs.media.matroska.MatroskaSignatures;
 import io.leasefs.media.mp4.FragmentedMp4Parser;
@@ -14,7 +11,10 @@ import io.leasefs.media.parser.Match;
 import io.leasefs.media.parser.ParserListener;
 import io.leasefs.media.scan.ContainerFormat;
 import io.leasefs.media.scan.InputFormat;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;

@@ -1,6 +1,5 @@
 package io.leasefs.cli.admin;
 
-import io.leasefs.protocol.wire.IngestServerStatus;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
@@ -12,6 +11,7 @@ import io.leasefs.protocol.wire.ChunkServerStatus;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Finding;
+import io.leasefs.protocol.wire.IngestServerStatus;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.MetadataServerStatus;
 import io.leasefs.protocol.wire.NodeStatus;
@@ -91,7 +91,8 @@ final class AdminStatusCommand extends ConnectedCommand {
 
     private void printIngestServers(List<IngestServerStatus> servers) throws IOException {
         if (!servers.isEmpty()) {
-            var rows = new ArrayList<>(List.of(List.of("INGEST SERVER", "FAILURE DOMAIN", "STATE", "FEEDS", "MAX FEEDS")));
+            var rows =
+                    new ArrayList<>(List.of(List.of("INGEST SERVER", "FAILURE DOMAIN", "STATE", "FEEDS", "MAX FEEDS")));
             servers.forEach(server -> rows.add(
                     getFields(server).values().stream().map(String::valueOf).toList()));
             stdout.printLine("");
@@ -187,7 +188,10 @@ final class AdminStatusCommand extends ConnectedCommand {
         json.writeEndArray();
         Diagnosis diagnosis = group.createDiagnosis();
         json.writeArrayFieldStart("ingest_servers");
-        for (IngestServerStatus server : leaderStatus.orElse(ClusterStatus.getDefaultInstance()).getIngest().getServersList()) {
+        for (IngestServerStatus server : leaderStatus
+                .orElse(ClusterStatus.getDefaultInstance())
+                .getIngest()
+                .getServersList()) {
             json.writeStartObject();
             StandardOutput.writeFields(json, getFields(server));
             json.writeEndObject();

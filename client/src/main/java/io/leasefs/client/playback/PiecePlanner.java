@@ -1,7 +1,5 @@
 package io.leasefs.client.playback;
 
-import java.util.Map;
-import java.util.HashMap;
 import static io.leasefs.media.splice.Transition.CONTINUATION;
 import static io.leasefs.media.splice.Transition.HANDOVER;
 import static io.leasefs.media.splice.Transition.RESTART;
@@ -13,7 +11,9 @@ import io.leasefs.media.scan.ContainerFormat;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -245,7 +245,8 @@ final class PiecePlanner {
                 .orElse(null);
         if (junction != null
                 && !junction.start().hasLeadingFrames()
-                && copy.endOffset() - junction.start().offset() > piece.end().offset() - junction.end().offset()) {
+                && copy.endOffset() - junction.start().offset()
+                        > piece.end().offset() - junction.end().offset()) {
             endPiecesAt(junction, List.of());
             pieces.add(new Piece(copy, junction.start(), copy.getEnd(), HANDOVER));
         }

@@ -126,7 +126,8 @@ final class RunCatalog implements AutoCloseable {
     /** The first key frame after a step repeats its flag, also in each of two files that overlap there. */
     private static boolean repeatsClockStep(CaptureRun previous, CaptureRun run) {
         return previous.getIsClockStep()
-                && (run.getStartMillis() >= previous.getEndMillis() || run.getStartMillis() == previous.getStartMillis());
+                && (run.getStartMillis() >= previous.getEndMillis()
+                        || run.getStartMillis() == previous.getStartMillis());
     }
 
     /** The leader does not know the feeds of all files. Two directories with other frames for the same time have one each. */

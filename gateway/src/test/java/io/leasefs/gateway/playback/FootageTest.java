@@ -1,6 +1,5 @@
 package io.leasefs.gateway.playback;
 
-import io.leasefs.testkit.ExpectedFailure;
 import static io.leasefs.gateway.playback.TestFeed.createRange;
 import static io.leasefs.gateway.playback.TestFeed.getSeconds;
 import static io.leasefs.gateway.playback.TestFeed.getTime;
@@ -27,6 +26,7 @@ import io.leasefs.protocol.CaptureRuns;
 import io.leasefs.protocol.error.NotFoundException;
 import io.leasefs.testkit.Clips;
 import io.leasefs.testkit.Conditions;
+import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.Programs;
 import io.leasefs.testkit.embedded.EmbeddedCluster;
 import java.io.ByteArrayOutputStream;

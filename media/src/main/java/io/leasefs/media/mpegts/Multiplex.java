@@ -183,8 +183,10 @@ final class Multiplex {
         if (endOffset - listener.getBoundary() >= MAX_BOUNDARY_DISTANCE_BYTES) {
             forceBoundaryAt(endOffset);
         }
-        ElementaryStream stream = openStreams.size() == 1 ? openStreams.iterator().next() : null;
-        extensibleStream = stream != null && stream.refutableOffset == endOffset && candidates.size() == 1 ? stream : null;
+        ElementaryStream stream =
+                openStreams.size() == 1 ? openStreams.iterator().next() : null;
+        extensibleStream =
+                stream != null && stream.refutableOffset == endOffset && candidates.size() == 1 ? stream : null;
     }
 
     /** Takes a pause for the end of a frame, or else accepts a partial frame, if more than one video frame follows the last boundary. */

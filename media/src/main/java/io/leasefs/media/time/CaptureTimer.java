@@ -407,7 +407,10 @@ public final class CaptureTimer {
     /** The marks below {@code endOffset} are needed. A camera sends no copy of a file, so its burst needs no later frames as evidence. */
     private void settleCameraBurst(long endOffset) {
         InitialBurst current = burst;
-        if (trustsTimestamps && current != null && current.getOffset() >= usedEndOffset && current.getOffset() < endOffset) {
+        if (trustsTimestamps
+                && current != null
+                && current.getOffset() >= usedEndOffset
+                && current.getOffset() < endOffset) {
             endBurst(current, true);
         }
     }

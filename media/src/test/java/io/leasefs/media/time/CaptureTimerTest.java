@@ -95,7 +95,7 @@ class CaptureTimerTest {
         assertThat(countDiscontinuities()).isEqualTo(1);
         assertThat(listKeyFrameTimes()).hasSize(60);
         for (int second = 0; second < 60; second++) {
-            assertThat(listKeyFrameTimes().get(second) - 1000 * second).isBetween(0L, 100L);
+            assertThat(listKeyFrameTimes().get(second) - 1000L * second).isBetween(0L, 100L);
         }
     }
 

@@ -197,9 +197,19 @@ final class FilePlanner {
                 names.isSeries() ? names.getPeriod(spool.getArrival(newOffset).timeMillis()) : 0;
         liveFile = content == Content.MEDIA
                 ? new PlannedFile(
-                        false, periodMillis, checkpoint.getHeader(), checkpoint.getOffset(), newOffset > checkpoint.getOffset(), replacementsByOffset)
+                        false,
+                        periodMillis,
+                        checkpoint.getHeader(),
+                        checkpoint.getOffset(),
+                        newOffset > checkpoint.getOffset(),
+                        replacementsByOffset)
                 : new PlannedFile(
-                        content == Content.UNPARSED, periodMillis, ByteString.EMPTY, newOffset, false, replacementsByOffset);
+                        content == Content.UNPARSED,
+                        periodMillis,
+                        ByteString.EMPTY,
+                        newOffset,
+                        false,
+                        replacementsByOffset);
         files.add(liveFile);
     }
 

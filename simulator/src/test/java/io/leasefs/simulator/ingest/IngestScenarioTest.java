@@ -93,6 +93,32 @@ class IngestScenarioTest {
     }
 
     @Test
+    void fullSpoolHarmsNoOtherFeed() throws Exception {
+        startServer("first", "rack-1");
+        changeFeeds(
+                Operation.ADD,
+                List.of(createDefinition("/full", 1).setSegmentMillis(5000).build()));
+        addFeeds(1, "/other");
+        var otherChecker = new FootageChecker(cluster, "/other", camera);
+        otherChecker.markStart();
+
+        cluster.waitForResult(client.renamePath("/full", "/moved", false));
+        operator.writeFile("/full", new byte[1]);
+        cluster.runFor(Duration.ofMinutes(15));
+        assertThat(listFeeds())
+                .extracting(FeedStatus::getState)
+                .containsExactly(IngestState.SPOOL_FULL, IngestState.RECORDING);
+        assertThat(listAlertKinds()).contains("ingest_recorder_failed");
+        cluster.waitForResult(client.renamePath("/full", "/file", false)
+                .thenCompose(_ -> client.renamePath("/moved", "/full", false)));
+        cluster.runFor(Duration.ofMinutes(1));
+
+        assertThat(listFeeds()).extracting(FeedStatus::getState).containsOnly(IngestState.RECORDING);
+        assertThat(listFeeds().getFirst().getReceivers(0).getBacklogBytes()).isLessThan(100_000);
+        checkFootage(otherChecker);
+    }
+
+    @Test
     void spreadsFeedsOverNewServerWithoutLoss() throws Exception {
         startServer("first", "rack-1");
         addFeeds(1, IntStream.range(0, 8).mapToObj(index -> "/" + index).toArray(String[]::new));

@@ -42,9 +42,11 @@ class CameraProtocolTest extends IngestFixture {
         addFeed("/rtsp", server.formatRtspUrl(MediaMtx.READER, "gate"));
         addFeed("/rtmp", "rtmp://%s/gate?user=leasefs&pass=READ_PASSWORD".formatted(server.rtmpAddress));
         addFeed("/srt", "srt://%s?streamid=read:gate:%s".formatted(server.srtAddress, MediaMtx.READER));
-        addFeed("/hls", "http://%s@%s/gate/index.m3u8".formatted(MediaMtx.READER, server.hlsAddress));
+        addFeed("/hls", "https://%s@%s/gate/index.m3u8".formatted(MediaMtx.READER, server.hlsAddress));
+        addFeed("/rtsps", "rtsps://%s@%s/gate".formatted(MediaMtx.READER, server.rtspsAddress));
+        addFeed("/rtmps", "rtmps://%s/gate?user=leasefs&pass=READ_PASSWORD".formatted(server.rtmpsAddress));
 
-        for (String feed : List.of("/rtsp", "/rtmp", "/srt", "/hls")) {
+        for (String feed : List.of("/rtsp", "/rtmp", "/srt", "/hls", "/rtsps", "/rtmps")) {
             assertRecordingPlays(feed, ".ts", true);
         }
     }

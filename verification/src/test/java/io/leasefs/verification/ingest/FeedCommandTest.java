@@ -46,7 +46,11 @@ class FeedCommandTest extends IngestFixture {
         assertThat(feed.get("receivers").toString()).isEqualTo("[\"ingest-1\"]");
 
         assertThat(cluster.commands().runCommand("admin", "status").getText()).containsPattern("ingest-1 .*live");
-        assertThat(cluster.commands().runCommand("admin", "status", "--json").parseJson().at("/ingest_servers/0/state").asText())
+        assertThat(cluster.commands()
+                        .runCommand("admin", "status", "--json")
+                        .parseJson()
+                        .at("/ingest_servers/0/state")
+                        .asText())
                 .isEqualTo("live");
 
         runFeed("pause", "/cameras/a%b").assertSuccess();

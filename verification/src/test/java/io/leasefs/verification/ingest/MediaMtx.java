@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.leasefs.protocol.transport.PortRange;
+import io.leasefs.testkit.Programs;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
@@ -13,7 +14,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.regex.Pattern;
 
-/** A real RTSP, RTMP, SRT and HLS server on loopback, with the configuration of the manual's recipe. */
+/** A real RTSP, RTMP, SRT and HLS server on loopback, with the configuration of the manual's recipe. HLS has only TLS, and RTSP and RTMP have both. */
 final class MediaMtx implements AutoCloseable {
     static final String PUBLISHER = "camera:PUBLISH_PASSWORD";
     static final String READER = "leasefs:READ_PASSWORD";
@@ -22,8 +23,10 @@ final class MediaMtx implements AutoCloseable {
     final String rtmpAddress;
     final String srtAddress;
     final String hlsAddress;
+    final String rtspsAddress;
+    final String rtmpsAddress;
 
-    private final PortRange ports = PortRange.reservePorts(3);
+    private final PortRange ports = PortRange.reservePorts(5);
     private final Path logFile;
     private final Process process;
 
@@ -41,6 +44,13 @@ final class MediaMtx implements AutoCloseable {
         rtmpAddress = formatAddress(1);
         srtAddress = findUdpAddress();
         hlsAddress = formatAddress(2);
+        rtspsAddress = formatAddress(3);
+        rtmpsAddress = formatAddress(4);
+        Programs.runProgram(
+                "sh",
+                "-c",
+                "cd \"$0\" && openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=camera -keyout server.key -out server.crt 2>&1",
+                directory.toString());
         logFile = directory.resolve("mediamtx.log");
         var builder = new ProcessBuilder(
                 executable,
@@ -51,7 +61,12 @@ final class MediaMtx implements AutoCloseable {
                         "MTX_RTMPADDRESS", rtmpAddress,
                         "MTX_SRTADDRESS", srtAddress,
                         "MTX_HLSADDRESS", hlsAddress,
-                        "MTX_HLS", "yes"));
+                        "MTX_HLS", "yes",
+                        "MTX_HLSENCRYPTION", "yes",
+                        "MTX_RTSPENCRYPTION", "optional",
+                        "MTX_RTMPENCRYPTION", "optional",
+                        "MTX_RTSPSADDRESS", rtspsAddress,
+                        "MTX_RTMPSADDRESS", rtmpsAddress));
         process = builder.directory(directory.toFile())
                 .redirectErrorStream(true)
                 .redirectOutput(logFile.toFile())

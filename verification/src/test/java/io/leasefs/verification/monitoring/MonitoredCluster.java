@@ -35,6 +35,9 @@ final class MonitoredCluster implements AutoCloseable {
     MonitoredCluster(ClusterSettings settings) throws IOException {
         nodes = LocalCluster.createTemporary(LocalCluster.TEMPORARY_DIRECTORY, settings);
         for (LocalNode node : nodes.getNodes()) {
+            if (nodes.getIngestServers().contains(node)) {
+                continue;
+            }
             Files.writeString(
                     node.getConfigFile(),
                     "monitoring.address=" + node.getMonitoringAddress(),
