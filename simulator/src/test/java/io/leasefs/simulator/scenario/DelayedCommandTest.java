@@ -15,7 +15,6 @@ import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.ReadAudit;
 import io.leasefs.testkit.Envelope;
-import io.leasefs.testkit.MessageRule;
 import io.leasefs.testkit.servers.SimulatedChunkServer;
 import io.leasefs.testkit.servers.SimulatedMetadataServer;
 import java.io.IOException;
@@ -23,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** The first attempt of a command arrives after its retry has succeeded. */
@@ -44,11 +44,11 @@ class DelayedCommandTest extends ScenarioFixture {
 
     private void assertDelayedDecommissionHasNoEffect() throws IOException {
         String name = cluster.getChunkServers().getFirst().toString();
-        MessageRule delay = holdNextCommand();
+        List<Envelope> attempts = holdNextCommand();
         runAdminCommand(AdminRequest.newBuilder().setDecommissionServerName(name));
         runAdminCommand(AdminRequest.newBuilder().setRecommissionServerName(name));
 
-        delay.removeRule();
+        deliverAttempt(attempts.getFirst());
         runForSeconds(1);
 
         assertThat(getLeaderStatus().getStorage().getServersList())
@@ -143,13 +143,13 @@ class DelayedCommandTest extends ScenarioFixture {
         SimulatedChunkServer server = cluster.getChunkServers().getFirst();
         server.crashProcess();
         runForSeconds(5);
-        MessageRule delay = holdNextCommand();
+        List<Envelope> attempts = holdNextCommand();
         SimulatedMetadataServer leader = cluster.waitForLeader();
         CompletableFuture<Void> removal = client.getAsyncClient()
                 .runAdminCommand(AdminRequest.newBuilder()
                         .setRemoveServerName(server.toString())
                         .build());
-        waitForMatch(delay);
+        waitForElement(attempts);
         cluster.waitForResult(removal);
         server.replaceDisks(server.getDisks());
         server.restartProcess();
@@ -168,7 +168,7 @@ class DelayedCommandTest extends ScenarioFixture {
         server.crashProcess();
         runForSeconds(5);
 
-        delay.removeRule();
+        deliverAttempt(attempts.getFirst());
         runForSeconds(1);
 
         assertThat(getLeaderStatus().getStorage().getServersList())
@@ -177,10 +177,18 @@ class DelayedCommandTest extends ScenarioFixture {
     }
 
     /** Connects the client first, because a server closes a connection whose first request is late. */
-    private MessageRule holdNextCommand() throws IOException {
+    private List<Envelope> holdNextCommand() throws IOException {
         client.getStatus("/");
-        return network.holdMessages(Envelope.matchMessage(MetadataRequest.class, MetadataRequest::hasAdmin))
-                .limitMatches(1);
+        Predicate<Envelope> isCommand = Envelope.matchMessage(MetadataRequest.class, MetadataRequest::hasAdmin);
+        network.holdMessages(isCommand).limitMatches(1);
+        return recordSends(isCommand);
+    }
+
+    /** Uses a new connection, because the held request may have been lost when the client closed its own. */
+    private void deliverAttempt(Envelope attempt) throws IOException {
+        cluster.waitForResult(
+                new DirectConnection(cluster, (SimulatedMetadataServer) cluster.getNode(attempt.destination()))
+                        .sendRequest(((MetadataRequest) attempt.message()).toBuilder()));
     }
 
     private record MemoryAuditLog(List<AuditEvent> events) implements AuditLog {
