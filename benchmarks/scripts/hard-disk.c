@@ -27,7 +27,12 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { SEEK_NANOS = 6700000, SEEKS_PER_SYNC = 3, BYTES_PER_MICRO = 157, SECOND_NANOS = 1000000000 };
+// A slower platter lets a small machine overload the disk: -DBYTES_PER_MICRO=50.
+#ifndef BYTES_PER_MICRO
+#define BYTES_PER_MICRO 157
+#endif
+
+enum { SEEK_NANOS = 6700000, SEEKS_PER_SYNC = 3, SECOND_NANOS = 1000000000 };
 
 enum { JOURNAL_DISK_SYNC_NANOS = 500000 };
 

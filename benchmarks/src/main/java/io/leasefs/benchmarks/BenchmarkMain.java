@@ -35,6 +35,7 @@ public final class BenchmarkMain {
                 FootageCommand.class,
                 StreamsCommand.class,
                 FilesCommand.class,
+                NeighborsCommand.class,
                 NamespaceCommand.class,
                 GatewayCommands.FramesCommand.class,
                 GatewayCommands.LoadCommand.class,

@@ -1,0 +1,144 @@
+package io.leasefs.benchmarks.stream;
+
+import io.leasefs.benchmarks.measurement.Report;
+import io.leasefs.client.ClientConfig;
+import io.leasefs.client.LeaseFsClient;
+import io.leasefs.client.LeaseFsOutputStream;
+import io.leasefs.protocol.error.LeaseFsException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Streams that compete with live feeds. Each writes one file after another, deletes it, and starts again after a failure. */
+public final class NeighborLoad {
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+    /** What a stream does after each write. */
+    public enum FlushMode {
+        NONE,
+        ASYNC,
+        SYNC
+    }
+
+    /** The failed streams, by error code, are a result, because an overloaded cluster refuses load. */
+    public record Result(double bytesPerSecond, double filesPerSecond, Map<String, Integer> failureCounts)
+            implements Report {
+        @Override
+        public List<String> errors() {
+            return List.of();
+        }
+
+        @Override
+        public String formatText() {
+            return String.format(
+                    Locale.ROOT,
+                    "neighbors: %.1f MB/s acknowledged, %.1f files/s, failures %s",
+                    bytesPerSecond / 1e6,
+                    filesPerSecond,
+                    failureCounts);
+        }
+    }
+
+    private final long fileSizeBytes;
+    private final byte[] bytes;
+    private final FlushMode flushMode;
+    private final Duration writeInterval;
+    private final LongAdder acknowledgedBytes = new LongAdder();
+    private final LongAdder fileCount = new LongAdder();
+    private final Map<String, Integer> failureCounts = new ConcurrentHashMap<>();
+
+    /** A stream writes once per {@code writeInterval}, or as fast as it can if that is zero. */
+    public NeighborLoad(long fileSizeBytes, int writeSizeBytes, FlushMode flushMode, Duration writeInterval) {
+        this.fileSizeBytes = fileSizeBytes;
+        this.bytes = new byte[writeSizeBytes];
+        this.flushMode = flushMode;
+        this.writeInterval = writeInterval;
+        ThreadLocalRandom.current().nextBytes(bytes);
+    }
+
+    /** Counts what is acknowledged within {@code duration}, and then deletes the files, open or not. */
+    public Result runLoad(ClientConfig config, int clientCount, int streamCount, Duration duration)
+            throws IOException, InterruptedException {
+        String directory = "/bench-" + UUID.randomUUID();
+        List<LeaseFsClient> clients = new ArrayList<>();
+        List<Thread> threads = new ArrayList<>();
+        try {
+            for (int index = 0; index < clientCount; index++) {
+                clients.add(LeaseFsClient.connect(config));
+            }
+            clients.getFirst().createDirectory(directory, false);
+            for (int index = 0; index < streamCount; index++) {
+                LeaseFsClient client = clients.get(index % clientCount);
+                String pathPrefix = directory + "/" + index + "-";
+                threads.add(Thread.ofVirtual().start(() -> runStream(client, pathPrefix)));
+            }
+            Thread.sleep(duration);
+            double seconds = duration.toNanos() / 1e9;
+            var result = new Result(
+                    acknowledgedBytes.sum() / seconds, fileCount.sum() / seconds, new TreeMap<>(failureCounts));
+            threads.forEach(Thread::interrupt);
+            try {
+                clients.getFirst().deletePathPermanently(directory, true);
+            } catch (IOException e) {
+                // An overloaded cluster may not confirm in time that the writers are fenced.
+                System.err.println("Deleting " + directory + ": " + e.getMessage());
+            }
+            return result;
+        } finally {
+            clients.forEach(LeaseFsClient::close);
+        }
+    }
+
+    private void runStream(LeaseFsClient client, String pathPrefix) {
+        try {
+            Thread.sleep(Duration.ofNanos(ThreadLocalRandom.current().nextLong(writeInterval.toNanos() + 1)));
+            for (int fileIndex = 0; !Thread.interrupted(); fileIndex++) {
+                try {
+                    writeFile(client.createFile(pathPrefix + fileIndex));
+                    fileCount.increment();
+                    client.deletePathPermanently(pathPrefix + fileIndex, false);
+                } catch (IOException e) {
+                    String name = e instanceof LeaseFsException failure
+                            ? failure.getCode().name()
+                            : e.toString();
+                    failureCounts.merge(name, 1, Integer::sum);
+                    Thread.sleep(RETRY_DELAY);
+                }
+            }
+        } catch (InterruptedException _) {
+            // The load has ended.
+        }
+    }
+
+    private void writeFile(LeaseFsOutputStream output) throws IOException, InterruptedException {
+        long dueNanos = System.nanoTime();
+        long unflushedBytes = 0;
+        try {
+            for (long offset = 0; offset < fileSizeBytes; offset += bytes.length) {
+                output.write(bytes);
+                switch (flushMode) {
+                    case NONE -> unflushedBytes += bytes.length;
+                    case ASYNC -> output.flushAsync().thenRun(() -> acknowledgedBytes.add(bytes.length));
+                    case SYNC -> {
+                        output.flush();
+                        acknowledgedBytes.add(bytes.length);
+                    }
+                }
+                dueNanos += writeInterval.toNanos();
+                Thread.sleep(Duration.ofNanos(dueNanos - System.nanoTime()));
+            }
+            output.close();
+            acknowledgedBytes.add(unflushedBytes);
+        } finally {
+            output.abort();
+        }
+    }
+}
