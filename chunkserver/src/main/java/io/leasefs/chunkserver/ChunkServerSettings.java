@@ -11,7 +11,7 @@ import java.time.Duration;
  * @param scrubPeriod the shortest time in which the scrubber verifies every sealed replica once
  * @param scrubBytesPerSecond the highest rate at which the scrubber reads from each disk
  * @param copyBytesPerSecond the highest rate at which the server receives copies
- * @param writeBufferBytes the unacknowledged packet bytes above which the server stops reading from writers
+ * @param writeBufferBytes the unacknowledged packet bytes above which the windows of write streams are smallest
  * @param sliceReplicaCount the most replicas in one slice of a full report
  * @param heapBytes the maximum heap size, which bounds the number of replicas
  * @param journalBytes the size of the journals of all disks together, or 0 for the default

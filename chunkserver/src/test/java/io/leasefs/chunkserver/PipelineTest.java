@@ -21,7 +21,6 @@ import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ReplicaState;
 import io.leasefs.protocol.wire.ReplicaView;
 import io.leasefs.testkit.Envelope;
-import io.leasefs.testkit.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -292,8 +291,6 @@ final class PipelineTest {
     }
 
     @Test
-    @ExpectedFailure(
-            "a paused server for which over 2.4 times the buffer limit waits holds the head's other writers for 4 s")
     void servesOtherPipelinesWhileManyBytesWaitForPausedServer() {
         checkOtherPipelineDuringPause(false, 1_500_000);
     }

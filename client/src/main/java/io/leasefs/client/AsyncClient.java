@@ -12,6 +12,7 @@ import io.leasefs.client.runtime.Failures;
 import io.leasefs.client.runtime.MemoryBudget;
 import io.leasefs.client.runtime.SuspectList;
 import io.leasefs.client.write.AsyncWriter;
+import io.leasefs.client.write.FeedHistory;
 import io.leasefs.client.write.SuspectServers;
 import io.leasefs.client.write.WriterGroup;
 import io.leasefs.protocol.FilePath;
@@ -135,6 +136,7 @@ public final class AsyncClient {
         this.writeBudget = new MemoryBudget(config.clientBufferBytes());
         this.readAheadBudget = new MemoryBudget(config.clientBufferBytes());
         var writeSuspects = new SuspectServers(eventLoops.get(0)::getNanoTime);
+        var feedHistory = new FeedHistory();
         var readBalancer = new ReadBalancer(loops);
         var readSuspects = new SuspectList(eventLoops.get(0)::getNanoTime);
         for (ClientLoop loop : loops) {
@@ -143,6 +145,7 @@ public final class AsyncClient {
                     metadata,
                     writeBudget,
                     writeSuspects,
+                    feedHistory,
                     config.streamBufferBytes(),
                     config.flushTimeout(),
                     () -> writerGroups.forEach(WriterGroup::startReclaiming)));

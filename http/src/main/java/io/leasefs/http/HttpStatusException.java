@@ -33,7 +33,7 @@ public final class HttpStatusException extends IOException {
                 HttpStatus.CONFLICT_409;
             case PRECONDITION_FAILED -> HttpStatus.PRECONDITION_FAILED_412;
             case NO_SPACE -> HttpStatus.INSUFFICIENT_STORAGE_507;
-            case NOT_ENOUGH_SERVERS, NOT_LEADER, UNAVAILABLE, TIMEOUT, SESSION_EXPIRED ->
+            case NOT_ENOUGH_SERVERS, NOT_LEADER, UNAVAILABLE, OVERLOADED, TIMEOUT, SESSION_EXPIRED ->
                 HttpStatus.SERVICE_UNAVAILABLE_503;
             case OUTCOME_UNKNOWN -> HttpStatus.GATEWAY_TIMEOUT_504;
             default -> HttpStatus.BAD_GATEWAY_502;

@@ -48,6 +48,18 @@ public record ChunkServerMonitor(ChunkServerNode node) implements NodeMonitor {
                 "chunk_journal_backlog_bytes",
                 "Packet bytes that no replica file has yet.",
                 usage.getJournal().getBacklogBytes());
+        samples.addGauge(
+                "chunk_feed_bytes_per_second",
+                "The rates of the feeds that write to this server.",
+                usage.getFeedLoad().getBytesPerSecond());
+        samples.addGauge(
+                "chunk_feed_excess_bytes_per_second",
+                "The part of those rates that exceeds the measured capacity of the disks.",
+                usage.getFeedLoad().getExcessBytesPerSecond());
+        samples.addGauge(
+                "chunk_overloaded_disks",
+                "Disks on which feeds keep falling behind.",
+                usage.getFeedLoad().getOverloadedDiskCount());
         samples.addGauge("chunk_failed_disks", "Disks that are out of service.", usage.getFailedDisksCount());
         samples.addGauge("chunk_replicas", "Stored replicas.", usage.getReplicaCount());
         samples.addGauge("chunk_write_streams", "Active and reserved replicas.", usage.getReceivingReplicaCount());

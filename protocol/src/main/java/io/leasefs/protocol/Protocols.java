@@ -51,6 +51,9 @@ public final class Protocols {
     /** The most packet bytes that a write stream may have sent but unacknowledged: 8 MiB, and their headers. */
     public static final int STREAM_WINDOW_BYTES = (8 << 20) + (16 << 10);
 
+    /** The highest rate that a feed's share of a disk follows. It exceeds 100 Mbit/s by a third. */
+    public static final int MAX_FEED_BYTES_PER_SECOND = 16 << 20;
+
     /** The most chunks of one file that are not yet part of its sealed prefix and not sealed empty. */
     public static final int MAX_OPEN_CHUNKS = 256;
 

@@ -71,7 +71,7 @@ public final class PipelineService {
         this.replicaManager = replicaManager;
         this.downstreamPool = new PipelinePool(loop, network);
         this.watches = new WatchRegistry(table, grants);
-        this.bufferLimiter = new WriteBufferLimiter(loop, writeBufferBytes, writeStreams);
+        this.bufferLimiter = new WriteBufferLimiter(loop, writeBufferBytes);
         table.addChangeListener(watches::notifyWatches);
         volumes.addHealthListener(this::publishDelays);
         volumes.addStallListener(volume -> List.copyOf(writeStreams).forEach(stream -> stream.failIfStoredOn(volume)));

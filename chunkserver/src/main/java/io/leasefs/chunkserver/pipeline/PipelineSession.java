@@ -49,6 +49,9 @@ final class PipelineSession implements ConnectionListener<PipelineRequest> {
         lastReceivePeriod = service.activityPeriod;
         long streamId = request.getStreamId();
         SessionStream stream = streams.get(streamId);
+        if (request.hasPace() && stream instanceof ReplicaWriteStream writeStream) {
+            writeStream.updatePace(request.getPace());
+        }
         switch (request.getBodyCase()) {
             case APPEND -> {
                 if (stream instanceof ReplicaWriteStream writeStream) {
@@ -58,6 +61,11 @@ final class PipelineSession implements ConnectionListener<PipelineRequest> {
             case PROBE -> {
                 if (stream instanceof ReplicaWriteStream writeStream) {
                     writeStream.answerProbe();
+                }
+            }
+            case END_DEFERRAL -> {
+                if (stream instanceof ReplicaWriteStream writeStream) {
+                    writeStream.endDeferral();
                 }
             }
             case CLOSE -> {
@@ -136,7 +144,8 @@ final class PipelineSession implements ConnectionListener<PipelineRequest> {
         } else if (request.hasQuery()) {
             answerQuery(streamId, request.getQuery());
         } else {
-            var writeStream = new ReplicaWriteStream(service, this, streamId, request.getCreate());
+            var writeStream =
+                    new ReplicaWriteStream(service, this, streamId, request.getCreate(), request.getObeysWindow());
             addStream(streamId, writeStream);
             writeStream.createReplicas();
         }

@@ -22,8 +22,10 @@ import io.leasefs.protocol.wire.MemberTiming;
 import io.leasefs.protocol.wire.PipelineResponse;
 import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ServerEndpoint;
+import io.leasefs.protocol.wire.StreamPace;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +47,9 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
      */
     private static final int MAX_CREATE_BYTES = 1280;
 
+    /** Exceeds the time for which a member may defer packets. */
+    private static final long MAX_PROMPT_NANOS = Duration.ofSeconds(2).toNanos();
+
     private record PendingAppend(Progress progress, int byteCount, long arrivalNanoTime) {}
 
     private final PipelineService service;
@@ -55,6 +60,10 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
     private final PacketSequence receivedPackets = new PacketSequence();
     private final ArrayDeque<PendingAppend> pendingAppends = new ArrayDeque<>(2);
     private final FlushTimer flushTimer = new FlushTimer();
+
+    /** Null if the sender is of release 0.3.0. */
+    private final @Nullable ReceiveWindow window;
+
     private @Nullable OpenReplica replica;
     private @Nullable WriteStream downstream;
     private Progress localProgress = Progress.getDefaultInstance();
@@ -67,12 +76,13 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
     private boolean isDelayPublished;
     private boolean isClosed;
 
-    /** Whether packets were acknowledged since the last {@link #updateBlockedBytes}. */
-    private boolean hasAcknowledged;
-
-    private boolean isBlocked;
-
-    ReplicaWriteStream(PipelineService service, PipelineSession session, long streamId, CreateReplica create) {
+    ReplicaWriteStream(
+            PipelineService service,
+            PipelineSession session,
+            long streamId,
+            CreateReplica create,
+            boolean obeysWindow) {
+        this.window = obeysWindow ? new ReceiveWindow(service.bufferLimiter) : null;
         this.service = service;
         this.session = session;
         this.streamId = streamId;
@@ -166,11 +176,14 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
         target.recordPacket();
         if (mayDefer) {
             target.getStored().deferPackets(packets.retainedDuplicate(), this);
-            if (service.bufferLimiter.isHalfUsed()) {
+            if (service.bufferLimiter.isMostlyUsed()) {
                 target.getStored().endDeferral();
             }
         } else {
             target.getStored().appendPackets(packets.retainedDuplicate(), this);
+        }
+        if (window != null && window.isOutdated(isPrompt(), pendingBytes)) {
+            session.sendResponse(streamId, window.announceWindow(PipelineResponse.newBuilder(), isPrompt()));
         }
         recordActivity(false);
     }
@@ -193,28 +206,32 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
         }
     }
 
-    boolean hasAcknowledgedToWriter() {
-        return hasAcknowledged && isHead();
+    void updatePace(StreamPace pace) {
+        if (replica != null) {
+            replica.getStored().getShare().updatePace(pace, service.loop.getNanoTime());
+        }
+        if (downstream != null) {
+            downstream.setPace(pace);
+        }
     }
 
-    /**
-     * Returns the pending bytes of a blocked stream, or 0. A stream is blocked from when it waits only for the next server while
-     * {@code areWritersStalled}, until its next acknowledgement.
-     */
-    long updateBlockedBytes(boolean areWritersStalled) {
-        boolean waitsForDownstream = !pendingAppends.isEmpty()
-                && PacketSequence.includesProgress(
-                        localProgress, pendingAppends.getFirst().progress());
-        isBlocked = !hasAcknowledged && (isBlocked || (areWritersStalled && waitsForDownstream));
-        hasAcknowledged = false;
-        return isBlocked ? pendingBytes : 0;
+    void endDeferral() {
+        if (replica != null) {
+            replica.getStored().endDeferral();
+        }
+        if (downstream != null) {
+            downstream.endDeferral();
+        }
     }
 
     void answerProbe() {
         if (replica != null) {
             replica.getStored().endDeferral();
         }
-        MemberStatus.Builder status = describeStatus();
+        MemberStatus.Builder status = describeStatus()
+                .setIsQueued(replica != null
+                        && replica.getStored().getShare().isQueued(service.loop.getNanoTime())
+                        && !replica.getVolume().getMonitor().isHung());
         if (downstream != null) {
             status.setDownstreamSilenceNanos(downstream.getSilenceNanos());
             downstream.sendProbe();
@@ -280,6 +297,9 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
         isClosed = true;
         service.writeStreams.remove(this);
         session.removeStream(streamId);
+        if (window != null) {
+            window.setThrottled(false);
+        }
         if (downstream != null) {
             downstream.close();
         }
@@ -353,9 +373,9 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
             throw LeaseFsException.create(
                     ErrorCode.NO_SPACE, "disk %s is full", target.getVolume().getName());
         }
-        if (isHead()) {
-            service.bufferLimiter.acquireForWriter(byteCount, session);
-        } else if (!service.bufferLimiter.tryAcquireForServer(byteCount)) {
+        if (isHead() && window == null) {
+            service.bufferLimiter.acquireOrPause(byteCount, session);
+        } else if (!service.bufferLimiter.tryAcquire(byteCount, isPrompt())) {
             throw LeaseFsException.create(
                     ErrorCode.UNAVAILABLE,
                     "the write buffers of chunk server %s are full",
@@ -384,7 +404,8 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
 
     private void acknowledgeCreation() {
         if (replica != null && isDownstreamCreated) {
-            session.sendResponse(streamId, PipelineResponse.newBuilder().setCreated(Empty.getDefaultInstance()));
+            PipelineResponse.Builder response = PipelineResponse.newBuilder().setCreated(Empty.getDefaultInstance());
+            session.sendResponse(streamId, window == null ? response : window.announceInitialWindow(response));
         }
     }
 
@@ -413,9 +434,13 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
             return;
         }
         pendingBytes -= releasedBytes;
-        hasAcknowledged = true;
         service.statistics.writtenBytes += releasedBytes;
+        service.bufferLimiter.releaseBytes(releasedBytes);
         PipelineResponse.Builder response = PipelineResponse.newBuilder().setAcknowledged(acknowledged);
+        if (window != null) {
+            window.recordAcknowledgement(releasedBytes, pendingBytes);
+            window.announceWindow(response, isPrompt());
+        }
         if (acknowledged.getFlushPoint() == acknowledged.getEndOffset()) {
             flushTimer.addTimings(response, arrivalNanos, service);
         }
@@ -424,7 +449,16 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
             replica.setCommitted(acknowledged);
             service.watches.notifyWatches(chunkId);
         }
-        service.bufferLimiter.releaseBytes(releasedBytes);
+    }
+
+    /** See {@link WriteBufferLimiter}. */
+    private boolean isPrompt() {
+        return replica != null
+                && replica.getStored().getShare().hasTokens(service.loop.getNanoTime())
+                && (pendingAppends.isEmpty()
+                        || service.loop.getNanoTime()
+                                        - pendingAppends.getFirst().arrivalNanoTime()
+                                < MAX_PROMPT_NANOS);
     }
 
     private boolean isDurableEverywhere(PendingAppend append) {

@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver.store;
 
+import io.leasefs.protocol.wire.FeedLoad;
 import java.util.List;
 
 /**
@@ -12,6 +13,7 @@ import java.util.List;
  * @param isDegraded whether the configured journal cannot be used, so that flushes wait for the data disk
  * @param hasMissingJournal whether the load could not open a journal that may hold packets
  * @param externalFileNames the files in {@code journal.directory} that the disk uses
+ * @param feedLoad the rates of the feeds that write to the disk
  */
 public record JournalStatus(
         long sizeBytes,
@@ -20,8 +22,10 @@ public record JournalStatus(
         long delayNanos,
         boolean isDegraded,
         boolean hasMissingJournal,
-        List<String> externalFileNames) {
-    public static final JournalStatus NONE = new JournalStatus(0, 0, 0, 0, false, false, List.of());
+        List<String> externalFileNames,
+        FeedLoad feedLoad) {
+    public static final JournalStatus NONE =
+            new JournalStatus(0, 0, 0, 0, false, false, List.of(), FeedLoad.getDefaultInstance());
 
     /** Destaging keeps a journal about half full while it keeps up. */
     public static boolean isNearlyFull(long usedBytes, long sizeBytes) {

@@ -42,7 +42,13 @@ public non-sealed interface UnsealedReplica extends StoredReplica {
 
     void endDeferral();
 
-    /** Refuses further appends. Completes, never exceptionally, once the queued ones are durable or have failed. */
+    /** Returns what orders this replica's writes among those of its disk. */
+    StreamShare getShare();
+
+    /**
+     * Refuses further appends. Completes, never exceptionally, once the queued ones are durable or have failed. Unless the
+     * replica {@linkplain StreamShare#isExempt is exempt}, those whose write has not begun are dropped.
+     */
     CompletableFuture<Void> stopAppends();
 
     /** Reads the packets back. If one is damaged, the durable prefix ends before it, and later intact ones stay readable. */

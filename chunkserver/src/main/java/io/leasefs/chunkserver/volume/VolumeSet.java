@@ -10,6 +10,7 @@ import io.leasefs.protocol.disk.AttachedDisk;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.FeedLoad;
 import io.leasefs.protocol.wire.JournalUsage;
 import io.leasefs.protocol.wire.LeaderTerm;
 import io.leasefs.protocol.wire.LogPosition;
@@ -308,6 +309,12 @@ public final class VolumeSet {
         journal.setSizeBytes(journal.getSizeBytes() + status.sizeBytes())
                 .setUsedBytes(journal.getUsedBytes() + status.usedBytes())
                 .setBacklogBytes(journal.getBacklogBytes() + status.backlogBytes());
+        FeedLoad.Builder load = usage.getFeedLoadBuilder();
+        load.setBytesPerSecond(load.getBytesPerSecond() + status.feedLoad().getBytesPerSecond())
+                .setExcessBytesPerSecond(
+                        load.getExcessBytesPerSecond() + status.feedLoad().getExcessBytesPerSecond())
+                .setOverloadedDiskCount(
+                        load.getOverloadedDiskCount() + status.feedLoad().getOverloadedDiskCount());
         if (status.isDegraded()) {
             journal.addFailedDisks(volume.getName());
         }

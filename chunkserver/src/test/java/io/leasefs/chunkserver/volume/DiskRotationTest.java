@@ -3,6 +3,7 @@ package io.leasefs.chunkserver.volume;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.chunkserver.store.JournalStatus;
+import io.leasefs.protocol.wire.FeedLoad;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,7 +22,7 @@ final class DiskRotationTest {
         "100, 100, 2"
     })
     void weighsDiskByAvailableSpaceAndJournalFill(long availableBytes, long usedBytes, int expectedWeight) {
-        var journal = new JournalStatus(100, usedBytes, 0, 0, false, false, List.of());
+        var journal = new JournalStatus(100, usedBytes, 0, 0, false, false, List.of(), FeedLoad.getDefaultInstance());
 
         assertThat(DiskRotation.computeWeight(availableBytes, 100, journal)).isEqualTo(expectedWeight);
     }

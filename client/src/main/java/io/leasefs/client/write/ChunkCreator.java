@@ -53,6 +53,7 @@ final class ChunkCreator {
     private long lastAttemptNumber;
 
     private @Nullable CompletableFuture<MetadataResponse> allocation;
+    private boolean hasLoggedChunk;
     private boolean isStopped;
 
     /** Creates an idle creator, which measures the age of its attempts with {@code waitClock}. */
@@ -135,6 +136,7 @@ final class ChunkCreator {
                         .forEach(storageId -> pipeline.addMembersBuilder().setStorageId(storageId));
             }
         }
+        listener.getPaceMeter().describeLoad(request, hasLoggedChunk, loop.getNanoTime());
         return group.metadata
                 .withToken(lease.session().getToken())
                 .callLeader(MetadataRequest.newBuilder().setAllocate(request));
@@ -246,6 +248,7 @@ final class ChunkCreator {
     }
 
     private void finishAttempts(long editStartNanos) {
+        hasLoggedChunk = true;
         for (; loggingCount > 0; loggingCount--) {
             nextChunkIndex++;
             listener.onChunkLogged(attempts.remove(0).chunk);

@@ -47,6 +47,7 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
     private final WriterLease lease;
     private final String path;
 
+    private final PaceMeter paceMeter;
     private final SendWindow window;
     private final OpenChunks chunks = new OpenChunks();
     private final PacketSender sender;
@@ -69,7 +70,7 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
     /** When this writer first saw that the leader is absent. */
     private long outageStartNanos = NEVER;
 
-    /** When the leader first and last answered NO_SPACE, since any other result of an attempt. */
+    /** When the leader first and last answered NO_SPACE or OVERLOADED, since any other result of an attempt. */
     private long firstRefusalNanos = NEVER;
 
     private long lastRefusalNanos;
@@ -80,11 +81,17 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
     private boolean needsReserves;
 
     ChunkWriter(
-            WriterGroup group, Session session, LeaseGrant grant, String path, PreferredPipelines preferredPipelines) {
+            WriterGroup group,
+            Session session,
+            LeaseGrant grant,
+            String path,
+            String feedName,
+            PreferredPipelines preferredPipelines) {
         this.group = group;
         this.loop = group.eventLoop;
         this.lease = new WriterLease(session, grant.getLease(), grant.getPacketVersion());
         this.path = path;
+        this.paceMeter = new PaceMeter(group.feedHistory, feedName, grant.getLength());
         this.waitClock = new PauseTolerantClock(loop, TICK_NANOS);
         long chunkSizeBytes = session.getChunkSizeBytes();
         this.buffer = new WriteBuffer(
@@ -163,10 +170,16 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
     }
 
     @Override
+    public PaceMeter getPaceMeter() {
+        return paceMeter;
+    }
+
+    @Override
     public void onChunkLogged(WriterChunk chunk) {
         chunks.addChunk(chunk);
         firstRefusalNanos = NEVER;
-        if ((lastProblem != null && lastProblem.getCode() == ErrorCode.NO_SPACE) || window.isEmpty()) {
+        if ((lastProblem != null && (lastProblem.getCode() == ErrorCode.NO_SPACE || isLeaderRefusal(lastProblem)))
+                || window.isEmpty()) {
             lastProblem = null;
         }
     }
@@ -226,6 +239,11 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
             planner.recordFlush(loop.getNanoTime(), window.getFlushedLength());
         }
         WriteBuffer.State state = buffer.drainBatches(window);
+        paceMeter.observeStream(
+                state,
+                state.isBlocked() && buffer.hasBlockedCall(),
+                window.getFlushedLength() > previousFlushPoint,
+                loop.getNanoTime());
         needsReserves |= state.hasFlushed()
                 && (window.getFlushedLength() > previousFlushPoint || state.lastFlushPoint() == previousFlushPoint);
         long hedgeDelayNanos = sender.sendPackets(state, hasSpareReserve(state), nowNanos) - nowNanos;
@@ -360,7 +378,10 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
 
     private void failIfStalled(long waitNanos) {
         WriterChunk activeChunk = sender.getActiveChunk();
-        if (waitNanos >= group.flushTimeout.toNanos()) {
+        if (paceMeter.isNamedFeed() && activeChunk != null && activeChunk.isQueued()) {
+            // A named feed may be slowed, but is never refused.
+            progressNanos = NEVER;
+        } else if (waitNanos >= group.flushTimeout.toNanos()) {
             abort(createTimeout(activeChunk));
         } else if (lastProblem != null
                 && isLeaderRefusal(lastProblem)
@@ -373,13 +394,17 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
 
     /** Only the leader, whose refusal names no server, knows whether the trash can be purged to free space. */
     private static boolean isLeaderRefusal(Failure failure) {
-        return failure.getCode() == ErrorCode.NO_SPACE && failure.getSuspectStorageId() == 0;
+        return failure.getCode() == ErrorCode.OVERLOADED
+                || (failure.getCode() == ErrorCode.NO_SPACE && failure.getSuspectStorageId() == 0);
     }
 
     private LeaseFsException createTimeout(@Nullable WriterChunk activeChunk) {
         ErrorCode code = ErrorCode.TIMEOUT;
         String cause = "no metadata leader responded";
-        if (activeChunk != null && !window.isEmpty()) {
+        if (activeChunk != null && activeChunk.isQueued()) {
+            code = ErrorCode.OVERLOADED;
+            cause = "the cluster is overloaded, and " + activeChunk + " serves older feeds first";
+        } else if (activeChunk != null && !window.isEmpty()) {
             cause = activeChunk + " did not acknowledge";
         } else if (lastProblem != null) {
             // From a chunk server, ALREADY_EXISTS concerns a replica, and callers would take it for the file.
@@ -420,6 +445,7 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
 
     private void endStream() {
         phase = Phase.ENDED;
+        paceMeter.endStream(loop.getNanoTime());
         timer.cancel();
         creator.stop();
         chunks.getChunks().forEach(WriterChunk::retire);

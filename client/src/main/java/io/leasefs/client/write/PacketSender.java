@@ -73,6 +73,7 @@ final class PacketSender {
     private final WriterGroup group;
     private final OpenChunks chunks;
     private final SendWindow window;
+    private final QueueBackoff queueBackoff;
     private final Consumer<WriterChunk> lossObserver;
 
     /** In index order. The first is the active chunk. */
@@ -98,6 +99,7 @@ final class PacketSender {
         this.group = group;
         this.chunks = chunks;
         this.window = window;
+        this.queueBackoff = new QueueBackoff(group.flushTimeout.toNanos() / 2);
         this.lastFlushPoint = window.getFlushedLength();
         this.health = group.sharedHealth;
     }
@@ -228,6 +230,7 @@ final class PacketSender {
 
     /** The close of a bulk write with a backlog stays at bulk priority, so that it delays no recording. */
     private void sendToReceiver(Receiver receiver, long nowNanos) {
+        receiver.chunk.recallPacketsIfStalled();
         long sentPosition = receiver.chunk.getSentPosition();
         long windowEndPosition = receiver.windowPosition + Protocols.STREAM_WINDOW_BYTES;
         TransitWindow transit = receiver.chunk.transit;
@@ -319,6 +322,10 @@ final class PacketSender {
         if (nowNanos < dueNanos) {
             return Math.min(dueNanos, deadlineNanos);
         }
+        boolean isQueued = newest.chunk.isQueued() && !isSilent;
+        if (isQueued && !queueBackoff.allowsHedge(newest.chunk.isFeed(), nowNanos - startNanos, nowNanos)) {
+            return deadlineNanos;
+        }
         if (!hasSpareReserve
                 && nowNanos - startNanos < (isSilent ? SILENT_PIPELINE_WAIT_NANOS : SLOW_PIPELINE_WAIT_NANOS)) {
             return deadlineNanos;
@@ -345,6 +352,9 @@ final class PacketSender {
                 reserve.transit.resetChunkLimit();
             }
             health.recordHedge(nowNanos - startNanos);
+            if (isQueued) {
+                queueBackoff.recordHedge(nowNanos);
+            }
             startReceiver(reserve, window.getAcknowledgedPosition(), nowNanos);
             return hedgeIfLate(hasSpareReserve, nowNanos);
         }

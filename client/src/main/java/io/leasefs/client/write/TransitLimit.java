@@ -23,7 +23,12 @@ final class TransitLimit {
     /** Exceeds the time in which a queue of earlier bytes drains. */
     private static final long SAMPLE_PERIOD_NANOS = Duration.ofSeconds(10).toNanos();
 
+    /** The longest pause is 16 s. */
+    private static final int MAX_LOSS_COUNT = 4;
+
     private long limitBytes = MIN_BYTES;
+    private int lossCount;
+    private long lossNanos;
 
     /** The shortest delay of any answer. Bytes that are on the wire for that long wait in no queue. */
     private long roundTripNanos = MAX_ROUND_TRIP_NANOS;
@@ -61,6 +66,31 @@ final class TransitLimit {
     /** Records that {@code byteCount} bytes took at most {@code nanos} to arrive, which may raise the limit. */
     void recordDelivery(long byteCount, long nanos) {
         limitBytes = raiseLimit(limitBytes, byteCount, nanos);
+        clearLosses();
+    }
+
+    void clearLosses() {
+        lossCount = 0;
+    }
+
+    /**
+     * Records that bytes were given up while they waited for the link. They still occupy it, so resending them at once would keep
+     * it full of bytes that arrive too late. From the second loss without a delivery, sending pauses for longer each time.
+     */
+    void recordLoss(long nowNanos) {
+        if (lossCount == 0 || nowNanos - lossNanos >= TARGET_NANOS) {
+            lossCount = Math.min(lossCount + 1, MAX_LOSS_COUNT);
+            lossNanos = nowNanos;
+        }
+        reset();
+    }
+
+    boolean isBackingOff(long nowNanos) {
+        return lossCount > 1 && nowNanos - lossNanos < TARGET_NANOS << lossCount;
+    }
+
+    boolean isQueueDelayLong(long nanos) {
+        return nanos > 2 * (TARGET_NANOS + roundTripNanos);
     }
 
     /** Returns what {@link #recordDelivery} makes of a limit of {@code previousBytes}. */
@@ -76,7 +106,7 @@ final class TransitLimit {
 
     /** Records that a probe waited for {@code nanos} behind at most {@code byteCount} bytes, which may lower the limit. */
     void recordQueueDelay(long byteCount, long nanos) {
-        if (nanos > 2 * (TARGET_NANOS + roundTripNanos)) {
+        if (isQueueDelayLong(nanos)) {
             limitBytes = Math.min(limitBytes, Math.max(scaleToTarget(byteCount, nanos), MIN_BYTES));
         }
     }

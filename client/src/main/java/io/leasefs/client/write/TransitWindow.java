@@ -41,7 +41,25 @@ final class TransitWindow {
     }
 
     long getLimitPosition() {
-        return deliveredPosition + Math.min(limit.getBytes(), chunkLimitBytes);
+        boolean isPaused = isStalled() || limit.isBackingOff(loop.getNanoTime());
+        return deliveredPosition + (isPaused ? 0 : Math.min(limit.getBytes(), chunkLimitBytes));
+    }
+
+    /** Returns whether a probe has waited behind this chunk's bytes for so long that its answer will lower the limit. */
+    boolean isStalled() {
+        Probe probe = pendingProbes.peek();
+        return probe != null && probe.transitBytes > 0 && limit.isQueueDelayLong(loop.getNanoTime() - probe.sendNanos);
+    }
+
+    void recordAcknowledgement() {
+        limit.clearLosses();
+    }
+
+    /** Follows the end of the stream by a head that was not silent. It closes a connection whose bytes wait behind those of others. */
+    void recordFailure() {
+        if (isStalled()) {
+            limit.recordLoss(loop.getNanoTime());
+        }
     }
 
     /** Starts at the lowest limit, which only this chunk's own deliveries raise. */
@@ -59,8 +77,11 @@ final class TransitWindow {
         }
     }
 
-    void recordProbe() {
-        pendingProbes.add(new Probe(lastBurst, lastBurst.endPosition - deliveredPosition, loop.getNanoTime()));
+    /** Records a probe that follows the bytes before {@code position}. */
+    void recordProbe(long position) {
+        long endPosition = Math.min(position, lastBurst.endPosition);
+        var burst = new Burst(Math.min(lastBurst.startPosition, endPosition), endPosition, lastBurst.sendNanos);
+        pendingProbes.add(new Probe(burst, endPosition - deliveredPosition, loop.getNanoTime()));
     }
 
     void recordAnswer() {

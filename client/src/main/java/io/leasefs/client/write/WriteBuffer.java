@@ -211,6 +211,10 @@ final class WriteBuffer {
         }
     }
 
+    synchronized boolean hasBlockedCall() {
+        return !blockedCalls.isEmpty();
+    }
+
     synchronized boolean isClosed() {
         return isClosed;
     }

@@ -13,7 +13,9 @@ import io.leasefs.protocol.wire.MemberStatus;
 import io.leasefs.protocol.wire.MemberTiming;
 import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ServerEndpoint;
+import io.leasefs.protocol.wire.StreamPace;
 import io.netty.buffer.ByteBuf;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -27,6 +29,8 @@ final class WriterChunk implements WriteStream.Listener {
     interface Listener {
         /** Follows every response. */
         void advanceStream();
+
+        PaceMeter getPaceMeter();
 
         /** Delivers a logged chunk, which is retired if its pipeline broke meanwhile. */
         void onChunkLogged(WriterChunk chunk);
@@ -49,6 +53,7 @@ final class WriterChunk implements WriteStream.Listener {
     private final SuspectServers suspects;
     private final Listener listener;
     private final WriteStream stream;
+    private final BitSet queuedMembers = new BitSet(0);
     private final ChunkSeal.Builder seal = ChunkSeal.newBuilder();
 
     private Progress lastAcknowledgement = Progress.getDefaultInstance();
@@ -116,6 +121,15 @@ final class WriterChunk implements WriteStream.Listener {
         return probe.isPending() ? replica.getMembers(probe.getAnswerCount()).getAddress() : suspectAddress;
     }
 
+    /** Returns whether a member has last answered that the packets wait for their turn. */
+    boolean isQueued() {
+        return !queuedMembers.isEmpty();
+    }
+
+    boolean isFeed() {
+        return listener.getPaceMeter().getPace().getKind() == StreamPace.Kind.FEED;
+    }
+
     boolean isReserved() {
         return !isRetired && limitOffset == 0;
     }
@@ -154,7 +168,16 @@ final class WriterChunk implements WriteStream.Listener {
     void sendPackets(ByteBuf packets, boolean mayDefer) {
         sentPosition += packets.readableBytes();
         hasDeferredPackets = mayDefer;
+        stream.setPace(listener.getPaceMeter().getPace());
         stream.appendPackets(packets, mayDefer);
+    }
+
+    /** Takes back the packets that the stream has not sent yet, if they were meant for a faster link. */
+    void recallPacketsIfStalled() {
+        if (transit.isStalled()) {
+            sentPosition -= stream.countUnsentBytes();
+            stream.dropUnsentPackets();
+        }
     }
 
     /** Makes the members store the packets that they were allowed to defer. */
@@ -172,7 +195,7 @@ final class WriterChunk implements WriteStream.Listener {
     private boolean sendProbe() {
         boolean isSent = stream.sendProbe();
         if (isSent) {
-            transit.recordProbe();
+            transit.recordProbe(sentPosition - stream.countUnsentBytes());
         }
         return isSent;
     }
@@ -249,6 +272,7 @@ final class WriterChunk implements WriteStream.Listener {
     @Override
     public void onAcknowledged(Progress progress) {
         lastAcknowledgement = progress;
+        transit.recordAcknowledgement();
         probe.cancelDeadline();
         listener.advanceStream();
     }
@@ -259,6 +283,7 @@ final class WriterChunk implements WriteStream.Listener {
             transit.recordAnswer();
         }
         if (isMember(status)) {
+            queuedMembers.set(status.getMemberIndex(), status.getIsQueued());
             if (probe.recordAnswer(status.getMemberIndex(), status.getRecentSyncMicros() * 1000L) && isCreated) {
                 listener.onProbeAnswered(probe);
             }
@@ -279,6 +304,9 @@ final class WriterChunk implements WriteStream.Listener {
 
     @Override
     public void onFailure(Failure failure) {
+        if (failure.getCode() != ErrorCode.TIMEOUT) {
+            transit.recordFailure();
+        }
         retire();
         if (failure.getCode() != ErrorCode.LEASE_LOST && failure.getSuspectStorageId() != 0) {
             addSuspect(failure.getSuspectStorageId(), Cause.CONNECTION);

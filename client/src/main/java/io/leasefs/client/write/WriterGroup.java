@@ -33,6 +33,7 @@ public final class WriterGroup {
     final MetadataClient metadata;
     final MemoryBudget budget;
     final SuspectServers suspects;
+    final FeedHistory feedHistory;
     final long streamBufferBytes;
     final Duration flushTimeout;
     final PipelineHealth sharedHealth = new PipelineHealth();
@@ -55,6 +56,7 @@ public final class WriterGroup {
             MetadataClient metadata,
             MemoryBudget budget,
             SuspectServers suspects,
+            FeedHistory feedHistory,
             long streamBufferBytes,
             Duration flushTimeout,
             Runnable exhaustionHandler) {
@@ -65,6 +67,7 @@ public final class WriterGroup {
         this.metadata = metadata;
         this.budget = budget;
         this.suspects = suspects;
+        this.feedHistory = feedHistory;
         this.streamBufferBytes = streamBufferBytes;
         this.flushTimeout = flushTimeout;
         this.exhaustionHandler = exhaustionHandler;
@@ -78,6 +81,7 @@ public final class WriterGroup {
     /** Applies a create or append edit, and returns the writer of the lease that it grants. */
     public CompletableFuture<AsyncWriter> openWriter(Token token, String path, EditRequest.Builder edit) {
         writerCount.incrementAndGet();
+        String feedName = edit.getCreate().getFeedOwner().getName();
         var result = new CompletableFuture<AsyncWriter>();
         MetadataRequest.Builder request = MetadataRequest.newBuilder().setEdit(edit);
         PreferredPipelines pipelines = takeReleasedPipelines(request);
@@ -87,7 +91,7 @@ public final class WriterGroup {
             if (error != null) {
                 writerCount.decrementAndGet();
                 result.completeExceptionally(error);
-            } else if (!loop.trySubmit(() -> startWriter(path, value, pipelines, result))) {
+            } else if (!loop.trySubmit(() -> startWriter(path, feedName, value, pipelines, result))) {
                 result.completeExceptionally(Failures.createClientClosed());
             }
         });
@@ -162,11 +166,12 @@ public final class WriterGroup {
 
     private void startWriter(
             String path,
+            String feedName,
             MetadataClient.EditOutcome outcome,
             PreferredPipelines pipelines,
             CompletableFuture<AsyncWriter> result) {
         pipelines.recordAllocation(outcome.firstPipeline(), eventLoop.getNanoTime());
-        var writer = new ChunkWriter(this, outcome.session(), outcome.result().getLease(), path, pipelines);
+        var writer = new ChunkWriter(this, outcome.session(), outcome.result().getLease(), path, feedName, pipelines);
         writers.add(writer);
         writer.closeResult.whenComplete((value, error) -> outcome.session().removeWriter());
         loop.addOperation(writer);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leasefs.client.simulation.SimulatedClientFixture;
 import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.protocol.pipeline.HeartbeatMonitor;
-import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.SimulatedNetwork;
 import io.leasefs.testkit.servers.ClusterOptions;
 import java.io.IOException;
@@ -47,7 +46,6 @@ class SlowUplinkWriterTest extends SimulatedClientFixture {
     }
 
     @Test
-    @ExpectedFailure("no packet is acknowledged within the flush timeout")
     void uploadSurvivesSuddenDropTo200KilobitsPerSecond() throws IOException {
         for (int index = 0; index < 2; index++) {
             writerClient.writeFile("/earlier" + index, generateBytes(0, FILE_BYTES));

@@ -187,6 +187,14 @@ public enum AlertKind {
             "a disk cannot use its configured [journal](../design/chunk-servers.md#the-journal), so its flushes wait for the disk",
             "mount the device of `journal.directory` or free space on it, or replace it and start with `--format`"),
     JOURNAL_FULL(WARNING, "a journal is over 7/8 full, so writers avoid its disk", "check the disk, or add disks"),
+    SERVER_OVERLOADED(
+            WARNING,
+            "the newest feeds on the named servers [fall behind](../design/feed-shares.md#overload), so new chunks avoid them",
+            "check their disks"),
+    CLUSTER_OVERLOADED(
+            CRITICAL,
+            "the same on most servers, so new writers other than named feeds are refused",
+            "stop the newest feeds, add disks, or put the journals on SSDs"),
     MIGRATION_RUNNING(
             WARNING,
             "the named servers are [converting disks](../guides/upgrade.md#the-migration-of-log-disks) of an earlier release",

@@ -136,7 +136,7 @@ final class PipelineConstraints {
                 + (candidate.isCutOff() ? CUT_OFF_PENALTY : 0)
                 + (candidate.isHung() ? HUNG_PENALTY : 0)
                 + (candidate.isUnstable() ? UNSTABLE_PENALTY : 0)
-                + (candidate.isSlow() ? SLOW_PENALTY : 0)
+                + (candidate.isSlow() || candidate.isOverloaded() ? SLOW_PENALTY : 0)
                 + (suspectIds.contains(storageId) ? SUSPECT_PENALTY : 0)
                 + (omittedZone != null && omittedZone.contains(rack) ? OMITTED_ZONE_PENALTY : 0)
                 + (commonIds.contains(storageId) ? SERVER_IN_ALL_PIPELINES_PENALTY : 0)

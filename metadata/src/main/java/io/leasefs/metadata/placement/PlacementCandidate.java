@@ -25,6 +25,12 @@ public interface PlacementCandidate {
         return getUsage().getIsSlow();
     }
 
+    /** Returns whether the server reports that feeds keep falling behind on at least half of its disks. */
+    default boolean isOverloaded() {
+        int overloadedCount = getUsage().getFeedLoad().getOverloadedDiskCount();
+        return overloadedCount > 0 && 2L * overloadedCount >= getUsage().getWorkingDiskCount();
+    }
+
     /** Returns whether the server reports that every disk with space is hung. */
     default boolean isHung() {
         return getUsage().getIsHung();

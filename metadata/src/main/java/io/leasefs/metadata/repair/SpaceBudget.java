@@ -107,6 +107,11 @@ public final class SpaceBudget {
         }
     }
 
+    /** Returns the raw space that new chunks can fill. */
+    public double getUsableBytes() {
+        return usableBytes;
+    }
+
     /** Returns the headroom of all usable servers. */
     public double getHeadroomBytes() {
         return repairHeadroomBytes;

@@ -273,6 +273,7 @@ final class RequestHandler {
      * can still free space.
      */
     private Pipeline choosePipeline(AllocatePipeline request) throws LeaseFsException {
+        storage.getLeader().checkAdmission(request);
         try {
             return storage.allocatePipeline(request);
         } catch (NoSpaceException error) {

@@ -29,7 +29,9 @@ import io.leasefs.metadata.restore.SalvageManager;
 import io.leasefs.metadata.restore.UnknownReplicas;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.LogOrders;
+import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.wire.AllocatePipeline;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.CopyResult;
 import io.leasefs.protocol.wire.Failure;
@@ -52,6 +54,7 @@ public final class StorageLeader implements ReportListener {
     private final ServerMonitor monitor;
     private final CopyScheduler copies;
     private final CapacityMonitor capacity;
+    private final WriteAdmission admission;
     private final ScanScheduler scans;
     private final SalvageManager salvage;
     private final UnknownReplicas unknownReplicas;
@@ -100,6 +103,7 @@ public final class StorageLeader implements ReportListener {
         copies = new CopyScheduler(scope);
         scans = new ScanScheduler(scope);
         capacity = new CapacityMonitor(scope, copies);
+        admission = new WriteAdmission(scope, copies.getBudget());
         var deletes = new PendingDeletes(scope);
         salvage = new SalvageManager(scope, monitor::isViewComplete, sweeper, scans, copies);
         unknownReplicas = new UnknownReplicas(scope, deletes, salvage);
@@ -228,6 +232,7 @@ public final class StorageLeader implements ReportListener {
         decommissions.notifyServers(maintenance);
         copies.runPeriodicWork();
         capacity.runPeriodicWork();
+        admission.runPeriodicWork();
         scans.runPeriodicWork();
         recoveries.runPeriodicWork();
         salvage.runPeriodicWork();
@@ -277,6 +282,11 @@ public final class StorageLeader implements ReportListener {
         }
     }
 
+    /** Throws if the writer would take what the running feeds need. */
+    public void checkAdmission(AllocatePipeline request) throws LeaseFsException {
+        admission.checkAllocation(request);
+    }
+
     /** Sets {@code storage} and adds {@code alerts}. */
     public void describeStorage(ClusterStatus.Builder status) {
         restoreMonitor.describeRestore(status);
@@ -291,6 +301,7 @@ public final class StorageLeader implements ReportListener {
         unknownReplicas.describeReplicas(status);
         openChunks.describeOpenChunks(status.getStorageBuilder());
         capacity.describeCapacity(status);
+        admission.addAlerts(status);
         status.getStorageBuilder().setIsSweepPending(sweeper.isSweepPending());
     }
 

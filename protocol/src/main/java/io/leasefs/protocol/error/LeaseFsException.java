@@ -38,6 +38,7 @@ public class LeaseFsException extends IOException {
             case LEASE_HELD -> new LeaseHeldException(failure);
             case LEASE_LOST -> new LeaseLostException(failure);
             case NO_SPACE -> new NoSpaceException(failure);
+            case OVERLOADED -> new OverloadedException(failure);
             case OUTCOME_UNKNOWN -> new OutcomeUnknownException(failure);
             case UNAUTHENTICATED -> new UnauthenticatedException(failure);
             case PERMISSION_DENIED -> new PermissionDeniedException(failure);

@@ -14,8 +14,10 @@ import io.leasefs.protocol.wire.PipelineResponse;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Multiplexes streams over one connection, which it closes when the peer is silent or no stream uses it. */
 final class PipelineConnection implements ConnectionListener<PipelineResponse> {
@@ -35,6 +37,7 @@ final class PipelineConnection implements ConnectionListener<PipelineResponse> {
     private final String address;
     private final Observer observer;
     private final Map<Long, PipelineStream> streams = new LinkedHashMap<>();
+    private final Set<SendQueue> waitingQueues = new LinkedHashSet<>();
     private final Connection<PipelineRequest> connection;
     private final HeartbeatMonitor monitor;
     private final long connectNanoTime;
@@ -66,6 +69,23 @@ final class PipelineConnection implements ConnectionListener<PipelineResponse> {
     void send(PipelineRequest request, ByteBuf payload) {
         monitor.recordSend();
         connection.send(request, payload);
+    }
+
+    /** Sends the messages of {@code queue} in turn with those of other bulk streams, and only while few bytes wait in the transport. */
+    void sendWhenWritable(SendQueue queue) {
+        waitingQueues.add(queue);
+        onWritable();
+    }
+
+    @Override
+    public void onWritable() {
+        while (!waitingQueues.isEmpty() && connection.isWritable()) {
+            SendQueue queue = waitingQueues.iterator().next();
+            waitingQueues.remove(queue);
+            if (queue.sendMessage()) {
+                waitingQueues.add(queue);
+            }
+        }
     }
 
     boolean sendProbe(PipelineStream stream) {
@@ -121,6 +141,7 @@ final class PipelineConnection implements ConnectionListener<PipelineResponse> {
 
     /** Closes the connection without a call to any listener. */
     void close() {
+        streams.values().forEach(PipelineStream::releaseResources);
         streams.clear();
         disconnect(false);
     }

@@ -49,7 +49,8 @@ public final class PipelinePool {
             downstreamPeers.put(peer.getAddress(), peer);
         }
         var stream = new WriteStream(connection, peer.getStorageId(), listener);
-        connection.openStream(stream, PipelineRequest.newBuilder().setCreate(create));
+        connection.openStream(
+                stream, PipelineRequest.newBuilder().setCreate(create).setObeysWindow(true));
         return stream;
     }
 

@@ -18,7 +18,10 @@ public abstract class PipelineStream {
     /** Ends the stream. Its listener gets no further calls. Idempotent, and harmless after a failure. */
     public final void close() {
         connection.closeStream(this);
+        releaseResources();
     }
+
+    void releaseResources() {}
 
     abstract void handleResponse(PipelineResponse response);
 

@@ -1,5 +1,7 @@
 package io.leasefs.protocol.pipeline;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.MemberStatus;
@@ -7,8 +9,11 @@ import io.leasefs.protocol.wire.MemberTiming;
 import io.leasefs.protocol.wire.PipelineRequest;
 import io.leasefs.protocol.wire.PipelineResponse;
 import io.leasefs.protocol.wire.Progress;
+import io.leasefs.protocol.wire.StreamPace;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Creates a replica on one pipeline member, and on the members after it, and appends packets to it. */
 public final class WriteStream extends PipelineStream {
@@ -35,6 +40,10 @@ public final class WriteStream extends PipelineStream {
     private final Listener listener;
     private final PipelineRequest appendRequest;
     private final PipelineRequest deferrableAppendRequest;
+    private final SendQueue sendQueue = new SendQueue(this::sendPackets, this::sendDeferralEnd);
+    private @Nullable StreamPace pace;
+    private boolean isPaceSent = true;
+    private boolean isEnded;
 
     WriteStream(PipelineConnection connection, long peerStorageId, Listener listener) {
         super(connection, peerStorageId);
@@ -48,7 +57,7 @@ public final class WriteStream extends PipelineStream {
     }
 
     /**
-     * Sends whole packets as one message, and takes ownership of one reference to {@code packets}. The caller
+     * Sends whole packets as soon as the peer's window allows, and takes ownership of one reference to {@code packets}. The caller
      * keeps within {@code Protocols.MAX_MESSAGE_PAYLOAD_BYTES} and {@code Protocols.STREAM_WINDOW_BYTES}.
      */
     public void appendPackets(ByteBuf packets) {
@@ -57,12 +66,52 @@ public final class WriteStream extends PipelineStream {
 
     /** Sets {@code PipelineRequest.may_defer} to {@code mayDefer}, which says that no caller waits for the packets. */
     public void appendPackets(ByteBuf packets, boolean mayDefer) {
-        connection.send(mayDefer ? deferrableAppendRequest : appendRequest, packets);
+        if (isEnded) {
+            packets.release();
+            return;
+        }
+        sendQueue.addPackets(packets, mayDefer);
+        sendQueuedPackets();
+    }
+
+    /** Sends {@code newPace} with the next packets. A new kind is sent at once, because those may wait for the window. */
+    public void setPace(StreamPace newPace) {
+        boolean hasNewKind = pace != null && pace.getKind() != newPace.getKind();
+        isPaceSent = hasNewKind || (isPaceSent && newPace.equals(pace));
+        pace = newPace;
+        if (hasNewKind) {
+            connection.send(
+                    PipelineRequest.newBuilder()
+                            .setStreamId(streamId)
+                            .setPace(newPace)
+                            .build(),
+                    Unpooled.EMPTY_BUFFER);
+        }
+    }
+
+    /** Returns the appended bytes that wait for the window or the connection. A probe passes them. */
+    public long countUnsentBytes() {
+        return sendQueue.countBytes();
+    }
+
+    /** Drops those bytes, so that the next append must start with them. */
+    public void dropUnsentPackets() {
+        sendQueue.releasePackets();
+    }
+
+    /** Makes the peer and every member after it store the packets that they were allowed to defer. */
+    public void endDeferral() {
+        sendQueue.endDeferral();
+        sendDeferralEnd();
     }
 
     /** Asks the peer and every member after it for their status. Returns false, and does not, if the send queue is full. */
     public boolean sendProbe() {
-        return connection.sendProbe(this);
+        boolean isSent = connection.sendProbe(this);
+        if (isSent) {
+            sendQueue.endDeferral();
+        }
+        return isSent;
     }
 
     /** Returns for how long the peer has sent nothing at all since a probe of any stream on the connection. */
@@ -72,7 +121,19 @@ public final class WriteStream extends PipelineStream {
 
     @Override
     void handleResponse(PipelineResponse response) {
+        if (response.getWindowBytes() != 0) {
+            sendQueue.updateWindow(
+                    response.getAcknowledgedBytes(),
+                    Integer.toUnsignedLong(response.getWindowBytes()),
+                    response.hasCreated());
+            sendQueuedPackets();
+        }
         switch (response.getBodyCase()) {
+            case BODY_NOT_SET -> {
+                if (response.getWindowBytes() == 0) {
+                    connection.rejectResponse(response);
+                }
+            }
             case CREATED -> listener.onCreated();
             case ACKNOWLEDGED -> {
                 listener.onTimings(response.getTimingsList());
@@ -91,6 +152,44 @@ public final class WriteStream extends PipelineStream {
 
     @Override
     void handleFailure(Failure failure) {
+        releaseResources();
         listener.onFailure(failure);
+    }
+
+    @Override
+    void releaseResources() {
+        isEnded = true;
+        sendQueue.releasePackets();
+    }
+
+    /** A feed's packets pass those of other streams that wait for the connection. */
+    private void sendQueuedPackets() {
+        if (pace == null || pace.getKind() == StreamPace.Kind.FEED) {
+            boolean hasMore = true;
+            while (hasMore) {
+                hasMore = sendQueue.sendMessage();
+            }
+        } else if (!sendQueue.isEmpty()) {
+            connection.sendWhenWritable(sendQueue);
+        }
+    }
+
+    private void sendPackets(ByteBuf packets, boolean mayDefer) {
+        PipelineRequest request = mayDefer ? deferrableAppendRequest : appendRequest;
+        connection.send(
+                isPaceSent
+                        ? request
+                        : request.toBuilder().setPace(requireNonNull(pace)).build(),
+                packets);
+        isPaceSent = true;
+    }
+
+    private void sendDeferralEnd() {
+        connection.send(
+                PipelineRequest.newBuilder()
+                        .setStreamId(streamId)
+                        .setEndDeferral(Empty.getDefaultInstance())
+                        .build(),
+                Unpooled.EMPTY_BUFFER);
     }
 }

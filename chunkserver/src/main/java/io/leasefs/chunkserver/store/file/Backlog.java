@@ -91,7 +91,7 @@ final class Backlog implements Journal.Client {
     }
 
     CompletableFuture<Void> appendPackets(long position, int lengthBytes, List<ByteBuffer> packets, boolean isUrgent) {
-        return journal.appendPackets(replica.serialNumber, position, lengthBytes, packets, isUrgent)
+        return journal.appendPackets(replica.serialNumber, position, lengthBytes, packets, replica.getShare(), isUrgent)
                 .thenAccept(extent -> {
                     recordRetention();
                     tail.addExtent(extent);
@@ -128,6 +128,11 @@ final class Backlog implements Journal.Client {
                 : writeStep().thenCompose(_ -> writeSteps(endPosition, lastAction));
     }
 
+    /** Follows a sync of the file. The directory's sync is shared, and costs little more. */
+    void releaseQuota() {
+        journal.releaseQuota(replica.getShare(), getUnwrittenBytes(), true);
+    }
+
     /** Follows a failed sync of the file, which may have dropped the unsynced steps. */
     void discardWrittenSteps() {
         writtenPosition = 0;
@@ -157,6 +162,7 @@ final class Backlog implements Journal.Client {
     CompletableFuture<Void> detachBacklog() {
         tail.removeExtents(Long.MAX_VALUE);
         cache.removeExtents(Long.MAX_VALUE);
+        releaseQuota();
         store.destager.removeBacklog(this);
         journal.removeClient(this);
         return store.recordRelease(journal.appendRelease(replica.serialNumber));
@@ -186,7 +192,8 @@ final class Backlog implements Journal.Client {
             CompletableFuture<Void> read = journal.isExternal() && !extents.isEmpty()
                     ? DiskTasks.submitAction(journal.getReadExecutor(), store.loop, step::readExtents)
                     : completedFuture(null);
-            return read.thenCompose(_ -> DiskTasks.submitAction(executor, store.loop, () -> {
+            return read.thenRun(() -> step.submitNanos = store.loop.getNanoTime())
+                    .thenCompose(_ -> DiskTasks.submitAction(executor, store.loop, () -> {
                         step.readExtents();
                         store.spareSpace.runWrite(endPosition - startPosition, () -> {
                             replica.createFile();
@@ -194,7 +201,12 @@ final class Backlog implements Journal.Client {
                         });
                         lastAction.run();
                     }))
-                    .whenComplete((_, error) -> finishStep(step, endPosition, error));
+                    .whenComplete((_, error) -> {
+                        long byteCount = endPosition - startPosition;
+                        boolean isLong = error == null && byteCount >= Destager.getStepBytes(journal) / 2;
+                        journal.recordDestagingStep(byteCount, isLong, step.submitNanos);
+                        finishStep(step, endPosition, error);
+                    });
         });
     }
 
@@ -203,6 +215,7 @@ final class Backlog implements Journal.Client {
             step.releaseBuffers();
             writtenPosition = endPosition;
             cache.removeExtents(endPosition);
+            journal.releaseQuota(replica.getShare(), getUnwrittenBytes(), false);
         } else {
             TaskAbortedException.runAfterTask(DiskTasks.unwrapIoException(error), step::releaseBuffers);
             discardWrittenSteps();
@@ -232,6 +245,7 @@ final class Backlog implements Journal.Client {
         private final boolean discardsUnreadableBlocks;
         private final List<ByteBuf> buffers = new ArrayList<>();
         private boolean isRead;
+        long submitNanos;
         volatile @Nullable IOException readError;
 
         Step(List<JournalExtent> extents, boolean discardsUnreadableBlocks) {

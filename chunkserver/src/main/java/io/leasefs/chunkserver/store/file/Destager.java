@@ -23,7 +23,8 @@ import org.slf4j.LoggerFactory;
  *
  * <ol>
  *   <li>A replica is synced when it retains a record in the older half of its journal, or the journal has failed. A journal on
- *       the same disk retains less while it has few replicas, because a start reads all of that.
+ *       the same disk retains less while it has few replicas, because a start reads all of that. So is one that has long held a part of
+ *       the quota of bulk writes, while that is scarce.
  *   <li>A replica with a whole step of unwritten bytes gets one write, which costs one seek and no sync.
  *   <li>A replica is synced after {@link #MAX_AGE}, as far as a tenth of the disk's time suffices. That bounds what a start replays,
  *       and what a lost journal costs.
@@ -51,6 +52,8 @@ final class Destager {
 
     private static final int MAX_RUNNING_STEP_COUNT = 3;
     private static final Duration MAX_AGE = Duration.ofMinutes(2);
+    private static final Duration MAX_QUOTA_AGE = Duration.ofSeconds(1);
+    private static final Duration MAX_SEAL_DELAY = Duration.ofSeconds(5);
     private static final int AGE_PAUSE_FACTOR = 9;
     private static final Duration MAX_AGE_PAUSE = Duration.ofSeconds(5);
     private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(250);
@@ -114,7 +117,7 @@ final class Destager {
     }
 
     void handleAppend(Backlog backlog) {
-        if (needsStep(backlog) && dueSteps.add(backlog)) {
+        if ((needsStep(backlog) && dueSteps.add(backlog)) || (blocksBulkWrites(backlog) && dueSyncs.add(backlog))) {
             scheduleStart();
         }
     }
@@ -150,7 +153,16 @@ final class Destager {
                 Math.min(journal.getSizeBytes() / 2, journal.isExternal() ? Long.MAX_VALUE : localRetainedBytes);
         return journal.isFailed()
                 ? backlog.replica.needsDestaging()
-                : journal.getEndAddress() - backlog.getRetainedAddress() > retainedBytes;
+                : journal.getEndAddress() - backlog.getRetainedAddress() > retainedBytes || blocksBulkWrites(backlog);
+    }
+
+    private boolean blocksBulkWrites(Backlog backlog) {
+        long minAgeNanos = (backlog.replica.acceptsAppends() ? MAX_QUOTA_AGE : MAX_SEAL_DELAY).toNanos();
+        long minBytes = Math.min(LOCAL_STEP_BYTES, backlog.journal.getSizeBytes() / 64);
+        return backlog.journal.holdsScarceQuota(backlog.replica.getShare())
+                && backlog.tail.findFirstExtent() != null
+                && (loop.getNanoTime() - backlog.retainedNanoTime >= minAgeNanos
+                        || (backlog.replica.acceptsAppends() && backlog.getUnwrittenBytes() >= minBytes));
     }
 
     private boolean isOld(Backlog backlog) {

@@ -127,6 +127,11 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
         return fileOperations.isIdle();
     }
 
+    /** Returns whether more packets may follow. Otherwise a seal or a deletion usually follows within a second. */
+    boolean acceptsAppends() {
+        return !areAppendsStopped;
+    }
+
     /** Returns whether {@link #syncBacklog} would release a record or the journal. */
     boolean needsDestaging() {
         Backlog current = backlog;
@@ -203,8 +208,8 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
         if (current == null) {
             return name.kind() == Kind.TEMPORARY ? getMaxUnsyncedCopyBytes() / 2 : Long.MAX_VALUE;
         }
-        return isUrgent || hasFlushed() || getDurable().getEndOffset() < MIN_BULK_OFFSET
-                ? current.journal.getMaxAppendBytes() / 2
+        return !bypassesJournal(isUrgent, getDurable().getEndOffset())
+                ? current.journal.getWriteLimitBytes(getShare())
                 : 2 * Destager.getStepBytes(current.journal);
     }
 
@@ -218,7 +223,7 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
         if (name.kind() == Kind.TEMPORARY) {
             return appendToCopy(position, byteCount, packets);
         }
-        boolean isBulk = !isUrgent && byteCount >= MIN_BULK_BYTES && !hasFlushed() && startsLikeBulk(packets);
+        boolean isBulk = byteCount >= MIN_BULK_BYTES && startsLikeBulk(packets, isUrgent);
         // Version 1 has no tags, so only the offset of an earlier packet tells a new packet from one of an earlier
         // pass.
         boolean needsAnchor = position == 0 && getPacketEpoch() == Packets.NO_EPOCH;
@@ -233,6 +238,14 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
         Backlog current = backlog;
         if (current != null) {
             current.journal.promotePackets(serialNumber);
+        }
+    }
+
+    @Override
+    protected void cancelWrite() {
+        Backlog current = backlog;
+        if (current != null) {
+            current.journal.cancelPackets(getShare());
         }
     }
 
@@ -316,10 +329,21 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
         return getDurable().getFlushPoint() > 0 || getAcknowledgedFlushPoint() > 0;
     }
 
-    /** Returns whether the first packet is far into a file, and states no flush to an earlier chunk. */
-    private static boolean startsLikeBulk(List<ByteBuffer> packets) {
+    /** Returns whether a long write at file offset {@code offset} should go to the file directly. */
+    private boolean bypassesJournal(boolean isUrgent, long offset) {
+        Backlog current = backlog;
+        if (getShare().isBulk() && current != null && !current.journal.isExternal()) {
+            // The journal would write the bytes twice to this disk, and keep it busy with batches.
+            return offset >= MIN_BULK_OFFSET || current.journal.hasFeeds();
+        }
+        return offset >= MIN_BULK_OFFSET && !isUrgent && !hasFlushed();
+    }
+
+    /** Also considers whether the first packet states a flush to an earlier chunk. */
+    private boolean startsLikeBulk(List<ByteBuffer> packets, boolean isUrgent) {
         ByteBuf bytes = Unpooled.wrappedBuffer(packets.toArray(ByteBuffer[]::new));
-        return Packets.getStartOffset(bytes, 0) >= MIN_BULK_OFFSET && Packets.getAcknowledgedFlushPoint(bytes, 0) == 0;
+        return bypassesJournal(
+                isUrgent || Packets.getAcknowledgedFlushPoint(bytes, 0) > 0, Packets.getStartOffset(bytes, 0));
     }
 
     private ReplicaFileName createName(ReplicaHeader header) {
@@ -368,6 +392,7 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
         boolean isComplete = areAppendsStopped;
         return current.writeSteps(endPosition, file::syncFile).thenCompose(_ -> {
             syncListener.run();
+            current.releaseQuota();
             isDetaching = isComplete && pendingHeaderCount == 0;
             if (isDetaching && !isTailLost) {
                 name = name.withJournal(
@@ -411,6 +436,7 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
     private CompletableFuture<Void> appendDirectly(long position, List<ByteBuffer> packets, boolean isBulk) {
         Executor executor = isBulk ? store.attachedDisk.backgroundExecutor() : store.attachedDisk.writeExecutor();
         store.directorySyncer.expediteRequests();
+        getShare().setQueued(isBulk && !getShare().isExempt(), store.loop.getNanoTime());
         return runFileOperation(() -> {
             Backlog current = backlog;
             CompletableFuture<Void> earlierWrites = current == null || current.tail.findFirstExtent() == null
@@ -422,8 +448,10 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
                             _ -> DiskTasks.submitAction(executor, store.loop, () -> appendDurably(position, packets)))
                     .thenCompose(_ -> storeName(true))
                     .thenRun(() -> {
+                        getShare().setQueued(false, store.loop.getNanoTime());
                         if (current != null) {
                             current.releaseRecords(position, headerAddress);
+                            current.releaseQuota();
                         }
                     });
         });
@@ -496,6 +524,7 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
                 : store.attachedDisk.destageExecutor();
         return current.writeSteps(sealedIndex.packetBytes(), write)
                 .thenCompose(_ -> DiskTasks.submitAction(executor, store.loop, install))
+                .thenRun(current::releaseQuota)
                 .whenComplete((_, error) -> {
                     if (error != null) {
                         current.discardWrittenSteps();

@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.store.ReplicaHeader;
-import io.leasefs.chunkserver.store.journal.JournalWriter.Priority;
+import io.leasefs.chunkserver.store.StreamShare;
+import io.leasefs.chunkserver.store.WriteCancelledException;
 import io.leasefs.chunkserver.wire.JournalAppend;
 import io.leasefs.chunkserver.wire.JournalDescriptor;
 import io.leasefs.chunkserver.wire.JournalRecord;
 import io.leasefs.protocol.disk.AttachedDisk;
 import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.wire.FeedLoad;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
@@ -146,22 +148,67 @@ public final class Journal {
                 .setSerialNumber(serialNumber)
                 .setHeader(JournalFormat.encodeHeader(header))
                 .build();
-        return writer.submitRecord(record, List.of(), mayUseReserve ? Priority.CONTROL : Priority.URGENT)
+        return (mayUseReserve
+                        ? writer.submitControl(record)
+                        : writer.submitData(record, List.of(), RecordQueue.EXEMPT_SHARE, true))
                 .thenApply(JournalExtent::batchAddress);
     }
 
     public CompletableFuture<JournalExtent> appendPackets(
-            long serialNumber, long position, int lengthBytes, List<ByteBuffer> packets, boolean isUrgent) {
+            long serialNumber,
+            long position,
+            int lengthBytes,
+            List<ByteBuffer> packets,
+            StreamShare share,
+            boolean isUrgent) {
         JournalRecord record = JournalRecord.newBuilder()
                 .setSerialNumber(serialNumber)
                 .setAppend(JournalAppend.newBuilder().setPosition(position).setLength(lengthBytes))
                 .build();
-        CompletableFuture<JournalExtent> result =
-                writer.submitRecord(record, packets, isUrgent ? Priority.URGENT : Priority.DEFERRED);
-        if (isUrgent) {
+        CompletableFuture<JournalExtent> result = writer.submitData(record, packets, share, isUrgent);
+        if (isUrgent && (share.isExempt() || !hasFeeds() || share.hasTokens(loop.getNanoTime()))) {
             writer.announceBatch();
         }
         return result;
+    }
+
+    /** Returns the most bytes of the next {@link #appendPackets} of {@code share}, so that bulk delays a flush by little. */
+    public long getWriteLimitBytes(StreamShare share) {
+        boolean isBulkBesideFeeds = !share.isExempt() && !share.hasTokens(loop.getNanoTime()) && hasFeeds();
+        return Math.min(
+                getMaxAppendBytes() / 2, isBulkBesideFeeds ? writer.dataRequests.bulkBytesPerBatch : Long.MAX_VALUE);
+    }
+
+    /** Returns whether a feed has written in the last minute. */
+    public boolean hasFeeds() {
+        return writer.dataRequests.admission.hasFeeds();
+    }
+
+    /** See {@link RecordQueue#holdsScarceQuota}. */
+    public boolean holdsScarceQuota(StreamShare share) {
+        return writer.dataRequests.holdsScarceQuota(share);
+    }
+
+    /** See {@link RecordQueue#releaseQuota}. */
+    public void releaseQuota(StreamShare share, long unwrittenBytes, boolean isSynced) {
+        writer.releaseQuota(share, unwrittenBytes, isSynced);
+    }
+
+    /** See {@link FeedAdmission#recordStep}. */
+    public void recordDestagingStep(long byteCount, boolean isLong, long submitNanos) {
+        writer.dataRequests.admission.recordStep(byteCount, isLong, submitNanos, loop.getNanoTime());
+    }
+
+    FeedLoad describeFeedLoad() {
+        writer.dataRequests.updateAdmission(getSizeBytes() - getUsedBytes(), loop.getNanoTime());
+        return writer.dataRequests.admission.describeLoad();
+    }
+
+    /** Fails the queued packets of {@code share} with a {@link WriteCancelledException}, in a later task. */
+    public void cancelPackets(StreamShare share) {
+        for (RecordQueue.Request request : writer.dataRequests.removeRequests(share)) {
+            loop.execute(() -> request.result.completeExceptionally(new WriteCancelledException()));
+        }
     }
 
     /** Makes the queued packets of a replica urgent. */
@@ -176,7 +223,7 @@ public final class Journal {
                 .setSerialNumber(serialNumber)
                 .setIsReleased(true)
                 .build();
-        return writer.submitRecord(record, List.of(), Priority.CONTROL).handle((_, _) -> null);
+        return writer.submitControl(record).handle((_, _) -> null);
     }
 
     String getName() {

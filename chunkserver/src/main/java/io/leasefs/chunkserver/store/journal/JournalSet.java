@@ -14,6 +14,7 @@ import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFullException;
 import io.leasefs.protocol.disk.ResourceLimitException;
 import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.wire.FeedLoad;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
@@ -183,7 +184,8 @@ public final class JournalSet {
                 Stream.concat(describeState().getJournalsList().stream(), Stream.ofNullable(createdJournal))
                         .filter(JournalDescriptor::getIsExternal)
                         .map(RingFile::formatPath)
-                        .toList());
+                        .toList(),
+                journal == null ? FeedLoad.getDefaultInstance() : journal.describeFeedLoad());
     }
 
     /** Frees the space that clients have ceased to retain, if that is worth a write to the data disk. */

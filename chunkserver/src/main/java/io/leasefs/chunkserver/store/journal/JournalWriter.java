@@ -2,6 +2,8 @@ package io.leasefs.chunkserver.store.journal;
 
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.disk.TaskAbortedException;
+import io.leasefs.chunkserver.store.StreamShare;
+import io.leasefs.chunkserver.store.journal.RecordQueue.Request;
 import io.leasefs.chunkserver.wire.JournalBatch;
 import io.leasefs.chunkserver.wire.JournalDescriptor;
 import io.leasefs.chunkserver.wire.JournalRecord;
@@ -24,28 +26,11 @@ import org.jspecify.annotations.Nullable;
  * A failed batch is overwritten by the next one. Confined to the store's loop.
  */
 final class JournalWriter {
-    /** The most deferred bytes that a flush waits for in its own batch, and half of those in the batch before. */
-    private static final int MAX_DEFERRED_BYTES = 1 << 20;
-
-    /** This share of the journal is kept for fences and releases. */
-    private static final int RESERVE_DIVISOR = 16;
-
-    /** Deferred packets leave this share, so that uploads neither block flushes nor make their writers move. */
-    private static final int DEFERRED_RESERVE_DIVISOR = 4;
-
     /** A release waits this long for a batch to join. */
     private static final long MAX_RELEASE_DELAY_NANOS = Duration.ofMillis(250).toNanos();
 
     /** By then the writers have been told of the delay, and those with another pipeline have moved. */
     private static final long MAX_BLOCKED_NANOS = Duration.ofSeconds(5).toNanos();
-
-    /** In the order in which they enter a batch. */
-    enum Priority {
-        /** May use the reserve. */
-        CONTROL,
-        URGENT,
-        DEFERRED
-    }
 
     /** What the writer tells its journal. */
     interface Listener {
@@ -56,11 +41,7 @@ final class JournalWriter {
         void onPersistentFailure(IOException cause);
     }
 
-    private record Request(
-            JournalRecord record,
-            List<ByteBuffer> payload,
-            Priority priority,
-            CompletableFuture<JournalExtent> result) {}
+    final RecordQueue dataRequests;
 
     private final EventLoop loop;
     private final AttachedDisk device;
@@ -71,8 +52,6 @@ final class JournalWriter {
     private final Listener listener;
     private final CommitPacer pacer;
     private final Deque<Request> controlRequests = new ArrayDeque<>();
-    private final Deque<Request> urgentRequests = new ArrayDeque<>();
-    private final Deque<Request> deferredRequests = new ArrayDeque<>();
     private long trimAddress;
     private long endAddress;
     private boolean hasSyncedBatch;
@@ -103,6 +82,7 @@ final class JournalWriter {
         this.trimAddress = descriptor.getTrimAddress();
         this.endAddress = endAddress;
         this.listener = listener;
+        this.dataRequests = new RecordQueue(sizeBytes, loop.getNanoTime());
         this.pacer = new CommitPacer(loop.getNanoTime());
     }
 
@@ -124,22 +104,27 @@ final class JournalWriter {
     }
 
     boolean isIdle() {
-        return !isBusy && controlRequests.isEmpty() && urgentRequests.isEmpty() && deferredRequests.isEmpty();
+        return !isBusy && controlRequests.isEmpty() && dataRequests.isEmpty();
     }
 
-    /** Never completes inline. */
-    CompletableFuture<JournalExtent> submitRecord(JournalRecord record, List<ByteBuffer> payload, Priority priority) {
-        var request = new Request(record, payload, priority, new CompletableFuture<>());
-        switch (priority) {
-            case CONTROL -> controlRequests.add(request);
-            case URGENT -> urgentRequests.add(request);
-            case DEFERRED -> deferredRequests.add(request);
-        }
+    /** Queues a creation or packets. Never completes inline. */
+    CompletableFuture<JournalExtent> submitData(
+            JournalRecord record, List<ByteBuffer> payload, StreamShare share, boolean isUrgent) {
+        var request = new Request(record, payload, false);
+        dataRequests.addRequest(request, share, isUrgent);
         if (record.getAppend().getPosition() > 0) {
             pacer.recordContinuation(record.getSerialNumber());
         }
+        scheduleBatch();
+        return request.result;
+    }
+
+    /** Queues a record that precedes all data, and may use the journal's reserve. Never completes inline. */
+    CompletableFuture<JournalExtent> submitControl(JournalRecord record) {
+        var request = new Request(record, List.of(), true);
+        controlRequests.add(request);
         if (!record.getIsReleased()) {
-            hasDueControlRequest |= priority == Priority.CONTROL;
+            hasDueControlRequest = true;
             scheduleBatch();
         } else if (!isReleaseTimerRunning) {
             isReleaseTimerRunning = true;
@@ -149,12 +134,20 @@ final class JournalWriter {
                 scheduleBatch();
             });
         }
-        return request.result();
+        return request.result;
     }
 
     void promoteRecords(long serialNumber) {
-        deferredRequests.removeIf(
-                request -> request.record().getSerialNumber() == serialNumber && urgentRequests.add(request));
+        if (dataRequests.promoteRequests(serialNumber)) {
+            scheduleBatch();
+        }
+    }
+
+    void releaseQuota(StreamShare share, long unwrittenBytes, boolean isSynced) {
+        dataRequests.releaseQuota(share, unwrittenBytes, isSynced);
+        if (hasQueuedData()) {
+            scheduleBatch();
+        }
     }
 
     /** Keeps the device free for the next batch, for which a flush waits. */
@@ -181,9 +174,13 @@ final class JournalWriter {
 
     /** Runs periodically, and refuses the records that have waited too long for space. */
     void checkBlockedRecords() {
+        if (hasQueuedData()) {
+            // The quota ends with the last feed, which no event reports.
+            scheduleBatch();
+        }
         if (blockedNanoTime != null && loop.getNanoTime() - blockedNanoTime >= MAX_BLOCKED_NANOS) {
             blockedNanoTime = null;
-            failRequests(createFullError(), List.of(urgentRequests, deferredRequests));
+            failDataRequests(createFullError());
         }
     }
 
@@ -213,21 +210,18 @@ final class JournalWriter {
     private void fillAndWriteBatch() {
         isBusy = false;
         if (failure != null) {
-            failRequests(failure, List.of(controlRequests, urgentRequests, deferredRequests));
+            IOException cause = failure;
+            failControlRequests(cause);
+            failDataRequests(cause);
             return;
         }
         long freeBytes = trimAddress + sizeBytes - endAddress;
-        long dataLimitBytes = freeBytes - sizeBytes / RESERVE_DIVISOR;
-        var batch = new Batch();
-        batch.takeRequests(controlRequests, freeBytes, Long.MAX_VALUE);
-        int controlCount = batch.requests.size();
-        batch.takeRequests(urgentRequests, dataLimitBytes, Journal.MAX_BATCH_BYTES / 2);
-        if (urgentRequests.isEmpty()) {
-            batch.takeRequests(
-                    deferredRequests,
-                    freeBytes - sizeBytes / DEFERRED_RESERVE_DIVISOR,
-                    batch.requests.isEmpty() ? 2 * MAX_DEFERRED_BYTES : MAX_DEFERRED_BYTES);
+        var batch = new RecordQueue.Batch();
+        while (!controlRequests.isEmpty() && batch.tryAdd(controlRequests.getFirst(), freeBytes)) {
+            controlRequests.removeFirst();
         }
+        int controlCount = batch.requests.size();
+        dataRequests.fillBatch(batch, freeBytes, loop.getNanoTime());
         boolean hasData = batch.requests.size() > controlCount;
         if (hasData || (hasDueControlRequest && controlCount > 0) || failedBatchCount == 1) {
             writeBatch(batch.requests, hasData);
@@ -237,18 +231,21 @@ final class JournalWriter {
         hasDueControlRequest = hasDueControlRequest && !controlRequests.isEmpty();
         if (freeBytes == 0) {
             hasDueControlRequest = false;
-            failRequests(createFullError(), List.of(controlRequests));
+            failControlRequests(createFullError());
         }
-        if (!hasData && controlCount < JournalFormat.MAX_RECORD_COUNT && hasQueuedData() && blockedNanoTime == null) {
+        if (!hasData
+                && controlCount < JournalFormat.MAX_RECORD_COUNT
+                && dataRequests.lacksSpace()
+                && blockedNanoTime == null) {
             blockedNanoTime = loop.getNanoTime();
             listener.onUsedBytesChange();
-        } else if (hasData) {
+        } else if (hasData || dataRequests.isEmpty()) {
             blockedNanoTime = null;
         }
     }
 
     private boolean hasQueuedData() {
-        return !urgentRequests.isEmpty() || !deferredRequests.isEmpty();
+        return !dataRequests.isEmpty();
     }
 
     private void writeBatch(List<Request> requests, boolean hasData) {
@@ -257,13 +254,13 @@ final class JournalWriter {
         pacer.recordBatchStart(startNanos);
         long address = endAddress;
         JournalBatch.Builder table = JournalBatch.newBuilder().setIsPreviousSynced(hasSyncedBatch);
-        requests.forEach(request -> table.addRecords(request.record()));
+        requests.forEach(request -> table.addRecords(request.record));
         ByteBuffer encodedTable = JournalFormat.encodeTable(salt, address, table.build());
         long payloadAddress = address + encodedTable.limit();
         long payloadBytes = JournalFormat.sumPayloadBytes(table.getRecordsList());
         long batchBytes = JournalFormat.computeBatchBytes(encodedTable.limit(), payloadBytes);
         List<ByteBuffer> sources = new ArrayList<>(List.of(encodedTable));
-        requests.forEach(request -> sources.addAll(request.payload()));
+        requests.forEach(request -> sources.addAll(request.payload));
         sources.add(RingFile.getZeros((int) (batchBytes - payloadBytes - 2L * encodedTable.limit())));
         sources.add(JournalFormat.encodeTrailer(encodedTable));
         DiskTasks.handleResult(
@@ -287,10 +284,9 @@ final class JournalWriter {
         failedBatchCount = 0;
         long address = payloadAddress;
         for (Request request : requests) {
-            int lengthBytes = request.record().getAppend().getLength();
-            request.result()
-                    .complete(new JournalExtent(
-                            request.record().getAppend().getPosition(), lengthBytes, address, batchAddress));
+            int lengthBytes = request.record.getAppend().getLength();
+            request.result.complete(
+                    new JournalExtent(request.record.getAppend().getPosition(), lengthBytes, address, batchAddress));
             address += lengthBytes;
         }
         isBusy = false;
@@ -305,11 +301,11 @@ final class JournalWriter {
         failedBatchCount++;
         boolean retriesControl = hasData && error instanceof DiskFullException;
         for (Request request : requests.reversed()) {
-            if (retriesControl && request.priority() == Priority.CONTROL) {
+            if (retriesControl && request.isControl) {
                 controlRequests.addFirst(request);
                 hasDueControlRequest = true;
             } else {
-                request.result().completeExceptionally(error);
+                request.result.completeExceptionally(error);
             }
         }
         isBusy = false;
@@ -324,31 +320,13 @@ final class JournalWriter {
                 .formatted(endAddress - trimAddress, sizeBytes));
     }
 
-    private static void failRequests(IOException error, List<Deque<Request>> queues) {
-        List<Request> requests = new ArrayList<>();
-        for (Deque<Request> queue : queues) {
-            requests.addAll(queue);
-            queue.clear();
-        }
-        requests.forEach(request -> request.result().completeExceptionally(error));
+    private void failControlRequests(IOException error) {
+        List<Request> requests = List.copyOf(controlRequests);
+        controlRequests.clear();
+        requests.forEach(request -> request.result.completeExceptionally(error));
     }
 
-    private static final class Batch {
-        final List<Request> requests = new ArrayList<>();
-        long payloadBytes;
-
-        /** Takes requests while the batch fits in {@code limitBytes}, until its payloads have reached {@code targetBytes}. */
-        void takeRequests(Deque<Request> queue, long limitBytes, long targetBytes) {
-            while (!queue.isEmpty() && requests.size() < JournalFormat.MAX_RECORD_COUNT && payloadBytes < targetBytes) {
-                long newPayloadBytes =
-                        payloadBytes + queue.getFirst().record().getAppend().getLength();
-                long maxEncodedBytes = (requests.size() + 2L) * JournalFormat.MAX_RECORD_BYTES;
-                if (JournalFormat.computeBatchBytes(maxEncodedBytes, newPayloadBytes) > limitBytes) {
-                    return;
-                }
-                payloadBytes = newPayloadBytes;
-                requests.add(queue.removeFirst());
-            }
-        }
+    private void failDataRequests(IOException error) {
+        dataRequests.removeAll(loop.getNanoTime()).forEach(request -> request.result.completeExceptionally(error));
     }
 }

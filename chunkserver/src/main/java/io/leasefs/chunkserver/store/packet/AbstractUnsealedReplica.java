@@ -13,7 +13,9 @@ import io.leasefs.chunkserver.store.ReplicaMarks;
 import io.leasefs.chunkserver.store.ReplicaStore;
 import io.leasefs.chunkserver.store.SealedReplica;
 import io.leasefs.chunkserver.store.StoredReplica;
+import io.leasefs.chunkserver.store.StreamShare;
 import io.leasefs.chunkserver.store.UnsealedReplica;
+import io.leasefs.chunkserver.store.WriteCancelledException;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.disk.AttachedDisk;
@@ -80,6 +82,7 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
     private volatile @Nullable Long deviceErrorNanoTime;
 
     private final AppendQueue queue = new AppendQueue();
+    private final StreamShare share = new StreamShare();
     private @Nullable AppendListener appendListener;
     private EventLoop.@Nullable Timer deferralTimer;
     private boolean isWriting;
@@ -114,6 +117,9 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
 
     /** Makes the pending {@link #storePackets} urgent, because urgent packets wait behind it. */
     protected void promoteWrite() {}
+
+    /** Makes the pending {@link #storePackets}, if any, fail with a {@link WriteCancelledException} unless it has begun. */
+    protected void cancelWrite() {}
 
     protected abstract CompletableFuture<?> storeHeader(ReplicaHeader newHeader);
 
@@ -234,6 +240,11 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
     }
 
     @Override
+    public final StreamShare getShare() {
+        return share;
+    }
+
+    @Override
     public final void endDeferral() {
         queue.endDeferral();
         advanceQueue();
@@ -243,6 +254,12 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
     public final CompletableFuture<Void> stopAppends() {
         if (appendsStopped == null) {
             appendsStopped = new CompletableFuture<>();
+            if (!share.isExempt()) {
+                // These packets are unacknowledged. A fence would wait for their turn, or the feeds for all of them.
+                share.revokeRate();
+                queue.releasePackets();
+                cancelWrite();
+            }
             queue.makeUrgent();
             advanceQueue();
             if (!isWriting) {
@@ -483,7 +500,10 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
     }
 
     private void failWrite(List<ByteBuf> batch, IOException error, AppendListener listener) {
-        recordFailure(error);
+        boolean isCancelled = error instanceof WriteCancelledException;
+        if (!isCancelled) {
+            recordFailure(error);
+        }
         isWriting = false;
         TaskAbortedException.runAfterTask(error, () -> batch.forEach(ByteBuf::release));
         queue.releasePackets();
@@ -492,7 +512,9 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
             appendsStopped = new CompletableFuture<>();
         }
         finishAppends(appendsStopped);
-        listener.onAppendFailure(error);
+        if (!isCancelled) {
+            listener.onAppendFailure(error);
+        }
     }
 
     private void finishAppends(CompletableFuture<Void> stopped) {

@@ -1,0 +1,191 @@
+package io.leasefs.client.write;
+
+import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.wire.AllocatePipeline;
+import io.leasefs.protocol.wire.StreamPace;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a live feed from a bulk stream, and measures the feed's own rate. It performs no I/O and reads no clock.
+ *
+ * <p>The achieved rate cannot tell them apart: a bulk stream that shares a hard disk is slower than a fast camera. But it writes as soon as
+ * a flush returns or its buffer has room, while a feed is idle until its source has more. Only periods with such idle time are samples of the
+ * rate, so a feed keeps its rate while it is stalled or catches up.
+ */
+final class PaceMeter {
+    /** Just below the usual flush interval, so that a period holds one flush despite jitter. */
+    private static final long PERIOD_NANOS = Duration.ofMillis(900).toNanos();
+
+    /** A caller that is idle for a quarter of a period follows a clock. One that flushes each frame is idle for about half. */
+    private static final int IDLE_DIVISOR = 4;
+
+    /** One paced period may be the start of a cold process. */
+    private static final int MIN_PACED_PERIOD_COUNT = 2;
+
+    private static final int MAX_BUSY_PERIOD_COUNT = 3;
+    private static final int RATE_SAMPLE_COUNT = 4;
+    private static final long MAX_PACE_AGE_NANOS = Duration.ofMillis(500).toNanos();
+
+    private final FeedHistory history;
+    private final String feedName;
+    private final long startOffset;
+    private StreamPace pace = StreamPace.getDefaultInstance();
+    private FeedHistory.@Nullable Entry predecessor;
+    private long paceNanos;
+    private long writtenOffset;
+    private long startNanos;
+    private long periodStartNanos;
+    private long periodBytes;
+    private long idleStartNanos;
+    private long idleNanos;
+    private long bytesPerSecond;
+
+    /** Consecutive periods of each kind. */
+    private int pacedPeriodCount;
+
+    private int busyPeriodCount;
+
+    private boolean wasBlocked;
+    private boolean isGreedy;
+    private boolean isMeasured;
+    private boolean isEnded;
+
+    /** @param feedName is empty unless the file belongs to a named feed */
+    PaceMeter(FeedHistory history, String feedName, long startOffset) {
+        this.history = history;
+        this.feedName = feedName;
+        this.startOffset = startOffset;
+        this.writtenOffset = startOffset;
+    }
+
+    /** Returns the same object until there is something new to tell a chunk server. */
+    StreamPace getPace() {
+        return pace;
+    }
+
+    boolean isNamedFeed() {
+        return !feedName.isEmpty();
+    }
+
+    /**
+     * Follows each event of the stream.
+     *
+     * @param isBlocked whether a write of this stream waits for memory
+     * @param hasCompletedFlush whether this event ends a flush, for which the caller may have waited
+     */
+    void observeStream(WriteBuffer.State state, boolean isBlocked, boolean hasCompletedFlush, long nowNanos) {
+        if (state.writtenOffset() > writtenOffset) {
+            recordWrite(state.writtenOffset(), nowNanos);
+        }
+        idleStartNanos = hasCompletedFlush ? nowNanos : idleStartNanos;
+        wasBlocked = isBlocked;
+        isGreedy |= isBlocked || periodBytes > Protocols.MAX_FEED_BYTES_PER_SECOND;
+        if (predecessor == null && !isMeasured && !isEnded && hasWritten() && mayBeFeed(state)) {
+            continueFeed(nowNanos);
+        }
+        updatePace(state, nowNanos);
+        if (state.isFinished()) {
+            endStream(nowNanos);
+        }
+    }
+
+    /** Leaves a feed's age and rate to the client's next file. Idempotent. */
+    void endStream(long nowNanos) {
+        if (!isEnded && (isMeasured || predecessor != null)) {
+            // A bulk stream that has taken an entry must not renew it from file to file.
+            boolean isConfirmed = isMeasured || pacedPeriodCount > 0 || isNamedFeed();
+            history.endFeed(feedName, isConfirmed ? new FeedHistory.Entry(startNanos, bytesPerSecond, nowNanos) : null);
+        }
+        isEnded = true;
+    }
+
+    /** Sets what the leader needs to know to refuse {@code request}. */
+    void describeLoad(AllocatePipeline.Builder request, boolean hasChunk, long nowNanos) {
+        boolean continuesFeed = isNamedFeed()
+                || predecessor != null
+                || (hasWritten() ? !isGreedy && history.hasEntry("", nowNanos) : history.hasOpenFeed());
+        request.setIsNewLoad(!continuesFeed && !hasChunk && startOffset == 0)
+                .setIsBulk(!continuesFeed && hasWritten() && pace.getKind() == StreamPace.Kind.BULK);
+    }
+
+    private boolean hasWritten() {
+        return writtenOffset > startOffset;
+    }
+
+    private boolean mayBeFeed(WriteBuffer.State state) {
+        return isNamedFeed() || (state.hasFlushed() && !isGreedy);
+    }
+
+    /** The entry of a feed without a name may be another's, so its rate is at least that of the first flush. */
+    private void continueFeed(long nowNanos) {
+        predecessor = history.takeEntry(feedName, nowNanos);
+        if (predecessor != null) {
+            history.addOpenFeed();
+            startNanos = predecessor.startNanos();
+            bytesPerSecond = Math.max(predecessor.bytesPerSecond(), isNamedFeed() ? 0 : periodBytes);
+        }
+    }
+
+    /** A period ends before the write that starts the next, so it has as many writes as pauses. */
+    private void recordWrite(long newOffset, long nowNanos) {
+        if (!hasWritten()) {
+            startNanos = nowNanos;
+            periodStartNanos = nowNanos;
+        } else if (!wasBlocked) {
+            idleNanos += nowNanos - idleStartNanos;
+        }
+        if (nowNanos - periodStartNanos >= PERIOD_NANOS) {
+            finishPeriod(nowNanos - periodStartNanos);
+            periodStartNanos = nowNanos;
+        }
+        idleStartNanos = nowNanos;
+        periodBytes += newOffset - writtenOffset;
+        writtenOffset = newOffset;
+    }
+
+    private void finishPeriod(long durationNanos) {
+        long sampledRate = (long) (periodBytes * 1e9 / durationNanos);
+        if (idleNanos >= durationNanos / IDLE_DIVISOR && sampledRate <= 2 * Protocols.MAX_FEED_BYTES_PER_SECOND) {
+            busyPeriodCount = 0;
+            isGreedy = false;
+            pacedPeriodCount++;
+            recordRate(sampledRate);
+        } else {
+            pacedPeriodCount = 0;
+            isGreedy |= ++busyPeriodCount >= MAX_BUSY_PERIOD_COUNT;
+        }
+        periodBytes = 0;
+        idleNanos = 0;
+    }
+
+    /** The last period of a catch-up is partly idle, so one sample may at most double a known rate. */
+    private void recordRate(long sampledRate) {
+        if (isMeasured) {
+            bytesPerSecond += Math.min((sampledRate - bytesPerSecond) / RATE_SAMPLE_COUNT, bytesPerSecond + 1024);
+        } else if (pacedPeriodCount >= MIN_PACED_PERIOD_COUNT && pace.getKind() != StreamPace.Kind.BULK) {
+            bytesPerSecond = sampledRate;
+            isMeasured = true;
+            if (predecessor == null) {
+                history.addOpenFeed();
+            }
+        }
+    }
+
+    private void updatePace(WriteBuffer.State state, long nowNanos) {
+        StreamPace.Kind kind = StreamPace.Kind.BULK;
+        if (isMeasured || mayBeFeed(state)) {
+            kind = isMeasured || predecessor != null ? StreamPace.Kind.FEED : StreamPace.Kind.UNMEASURED;
+        }
+        if (kind == pace.getKind() && (kind != StreamPace.Kind.FEED || nowNanos - paceNanos < MAX_PACE_AGE_NANOS)) {
+            return;
+        }
+        StreamPace.Builder builder = StreamPace.newBuilder().setKind(kind);
+        if (kind == StreamPace.Kind.FEED) {
+            builder.setBytesPerSecond((int) Math.min(bytesPerSecond, Protocols.MAX_FEED_BYTES_PER_SECOND))
+                    .setAgeMillis((nowNanos - startNanos) / 1_000_000);
+        }
+        pace = builder.build();
+        paceNanos = nowNanos;
+    }
+}

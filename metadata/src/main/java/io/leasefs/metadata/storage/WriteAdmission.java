@@ -1,0 +1,110 @@
+package io.leasefs.metadata.storage;
+
+import static io.leasefs.metadata.alert.Alerts.createAlert;
+import static io.leasefs.metadata.alert.Alerts.joinNames;
+
+import io.leasefs.metadata.alert.AlertKind;
+import io.leasefs.metadata.repair.SpaceBudget;
+import io.leasefs.metadata.report.LeaderScope;
+import io.leasefs.metadata.report.ServerState;
+import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.config.ByteCounts;
+import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.AllocatePipeline;
+import io.leasefs.protocol.wire.ClusterStatus;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.FeedLoad;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Refuses the writers that would take the disk time or the space of the running feeds. It never refuses a feed that is running. */
+final class WriteAdmission {
+    /** The headroom outlasts a stall of the feeds, during which no server reports their rate. */
+    private static final long FEED_MEMORY_NANOS = Duration.ofMinutes(10).toNanos();
+
+    private final LeaderScope scope;
+    private final SpaceBudget budget;
+    private List<ServerState> overloadedServers = List.of();
+    private int usableServerCount;
+    private long feedBytesPerSecond;
+    private long excessBytesPerSecond;
+    private @Nullable Long lastFeedNanoTime;
+
+    WriteAdmission(LeaderScope scope, SpaceBudget budget) {
+        this.scope = scope;
+        this.budget = budget;
+    }
+
+    /** Visits every server. */
+    void runPeriodicWork() {
+        List<ServerState> servers = scope.directory().getServers().stream()
+                .filter(ServerState::isUsable)
+                .toList();
+        usableServerCount = servers.size();
+        overloadedServers = servers.stream().filter(ServerState::isOverloaded).toList();
+        feedBytesPerSecond = 0;
+        excessBytesPerSecond = 0;
+        for (ServerState server : servers) {
+            FeedLoad load = server.getUsage().getFeedLoad();
+            feedBytesPerSecond += load.getBytesPerSecond() / Protocols.REPLICA_COUNT;
+            excessBytesPerSecond += load.getExcessBytesPerSecond() / Protocols.REPLICA_COUNT;
+        }
+        if (feedBytesPerSecond > 0) {
+            lastFeedNanoTime = scope.getNanos();
+        }
+    }
+
+    void checkAllocation(AllocatePipeline request) throws LeaseFsException {
+        if (request.getIsNewLoad() && isOverloaded()) {
+            throw LeaseFsException.create(
+                    ErrorCode.OVERLOADED, "the cluster is overloaded, and takes no new writers: %s", describeLoad());
+        }
+        if (request.getIsBulk() && isHeadroomReached()) {
+            throw LeaseFsException.create(
+                    ErrorCode.NO_SPACE,
+                    "the last %s of the cluster's space are kept for live feeds",
+                    ByteCounts.formatRounded((long) budget.getHeadroomBytes()));
+        }
+    }
+
+    void addAlerts(ClusterStatus.Builder status) {
+        if (!overloadedServers.isEmpty()) {
+            List<String> names = overloadedServers.stream()
+                    .map(server -> server.getHello().getName())
+                    .toList();
+            status.addAlerts(createAlert(
+                    isOverloaded() ? AlertKind.CLUSTER_OVERLOADED : AlertKind.SERVER_OVERLOADED,
+                    "The newest feeds fall behind on %s: %s.%s"
+                            .formatted(
+                                    joinNames(names),
+                                    describeLoad(),
+                                    isOverloaded() ? " New writers are refused, unless they are named feeds." : ""),
+                    "Stop the newest feeds, add disks, or put the journals on SSDs."));
+        }
+    }
+
+    /** While most servers have room, the placement avoids the others. */
+    private boolean isOverloaded() {
+        int otherCount = usableServerCount - overloadedServers.size();
+        return !overloadedServers.isEmpty() && otherCount < Math.max(Protocols.REPLICA_COUNT, overloadedServers.size());
+    }
+
+    /** The trash counts as free, because it is purged when the feeds need its space. */
+    private boolean isHeadroomReached() {
+        double trashBytes = (double) scope.state().getNamespace().getTrash().getByteCount() * Protocols.REPLICA_COUNT;
+        return lastFeedNanoTime != null
+                && scope.getNanos() - lastFeedNanoTime < FEED_MEMORY_NANOS
+                && usableServerCount >= Protocols.REPLICA_COUNT
+                && budget.getUsableBytes() + trashBytes < budget.getHeadroomBytes();
+    }
+
+    private String describeLoad() {
+        return "feeds write %s/s, of which %s/s exceed what the disks of %d of %d chunk servers sustain"
+                .formatted(
+                        ByteCounts.formatRounded(feedBytesPerSecond),
+                        ByteCounts.formatRounded(excessBytesPerSecond),
+                        overloadedServers.size(),
+                        usableServerCount);
+    }
+}
