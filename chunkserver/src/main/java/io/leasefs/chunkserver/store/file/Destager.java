@@ -149,11 +149,14 @@ final class Destager {
 
     private boolean needsSync(Backlog backlog) {
         Journal journal = backlog.journal;
-        long retainedBytes =
-                Math.min(journal.getSizeBytes() / 2, journal.isExternal() ? Long.MAX_VALUE : localRetainedBytes);
-        return journal.isFailed()
-                ? backlog.replica.needsDestaging()
-                : journal.getEndAddress() - backlog.getRetainedAddress() > retainedBytes || blocksBulkWrites(backlog);
+        if (journal.isFailed()) {
+            return backlog.replica.needsDestaging();
+        }
+        long retainedBytes = Math.min(journal.getSizeBytes() / 2, journal.isExternal() ? Long.MAX_VALUE : localRetainedBytes);
+        long limitAddress = journal.getEndAddress() - retainedBytes;
+        // Reserved replicas become due together, so that their repeated headers share a sync.
+        long periodBytes = backlog.replica.hasPackets() ? 1 : Long.highestOneBit(retainedBytes / 2);
+        return backlog.getRetainedAddress() < Math.ceilDiv(limitAddress, periodBytes) * periodBytes || blocksBulkWrites(backlog);
     }
 
     private boolean blocksBulkWrites(Backlog backlog) {
