@@ -293,7 +293,10 @@ final class BlockFetch implements ClientLoop.Operation {
             Source source = sources.get(requestCount++);
             sendRead(source);
             timer = loop.schedule(Math.max(getHedgeDelayNanos(), source.getStatedWaitNanos() * 3 / 2), () -> {
-                group.getSuspects().recordDelay(List.of(source.server()));
+                // A server that states its waits needs no suspicion, which would keep readers away after its queue has drained.
+                if (source.getStatedWaitNanos() == 0) {
+                    group.getSuspects().recordDelay(List.of(source.server()));
+                }
                 // If all replicas are merely slow, another round would only add to their load.
                 if (requestCount < sources.size() || failureCount > 0) {
                     readNextReplica();
@@ -369,8 +372,8 @@ final class BlockFetch implements ClientLoop.Operation {
         }
 
         /**
-         * A busy server is asked again after those that expect a shorter wait. One whose disk is slow is asked after all others, and then
-         * must not refuse.
+         * A busy server is asked again after those that expect a shorter wait. One whose disk is slow is asked after all others. Neither
+         * may refuse again.
          */
         private void handleRefusal(Source source, int waitMillis) {
             boolean isBusy = waitMillis > 0 && source.isProbe();
@@ -385,7 +388,7 @@ final class BlockFetch implements ClientLoop.Operation {
                                         source.server(),
                                         source.chunkIndex(),
                                         source.version(),
-                                        true,
+                                        false,
                                         false,
                                         Math.min(waitMillis, MAX_STATED_WAIT_MILLIS))
                                 : Source.createLastResort(source.server(), source.chunkIndex(), source.version()));

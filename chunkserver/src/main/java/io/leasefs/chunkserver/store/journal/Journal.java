@@ -148,10 +148,11 @@ public final class Journal {
                 .setSerialNumber(serialNumber)
                 .setHeader(JournalFormat.encodeHeader(header))
                 .build();
-        return (mayUseReserve
-                        ? writer.submitControl(record)
-                        : writer.submitData(record, List.of(), RecordQueue.EXEMPT_SHARE, true))
-                .thenApply(JournalExtent::batchAddress);
+        CompletableFuture<JournalExtent> result = mayUseReserve
+                ? writer.submitControl(record)
+                : writer.submitData(record, List.of(), RecordQueue.EXEMPT_SHARE, true);
+        writer.announceBatch();
+        return result.thenApply(JournalExtent::batchAddress);
     }
 
     public CompletableFuture<JournalExtent> appendPackets(
