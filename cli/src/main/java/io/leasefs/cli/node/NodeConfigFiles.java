@@ -127,9 +127,9 @@ public final class NodeConfigFiles {
                             + " so that no flush waits for a hard disk. Without it each disk holds its own"),
             new Setting(
                     JOURNAL_SIZE,
-                    "per disk `16GiB` in `journal.directory`, and `1GiB` without",
-                    "the size of the journals of all disks together. The default takes at most half of the SSD, or 2% of a"
-                            + " data disk. See [sizing](../guides/sizing.md#the-journal)"),
+                    "`16GiB` per disk",
+                    "the size of the journals of all disks together. The default takes at most half of the SSD, or 0.1% of a"
+                            + " data disk (up to `1GiB`, 2%). See [sizing](../guides/sizing.md#the-journal)"),
             Setting.createDuration(
                     SCRUB_PERIOD,
                     ChunkServerSettings.DEFAULT.scrubPeriod(),

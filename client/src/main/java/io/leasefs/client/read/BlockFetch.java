@@ -293,7 +293,8 @@ final class BlockFetch implements ClientLoop.Operation {
             Source source = sources.get(requestCount++);
             sendRead(source);
             timer = loop.schedule(Math.max(getHedgeDelayNanos(), source.getStatedWaitNanos() * 3 / 2), () -> {
-                // A server that states its waits needs no suspicion, which would keep readers away after its queue has drained.
+                // A server that states its waits needs no suspicion, which would keep readers away after its queue has
+                // drained.
                 if (source.getStatedWaitNanos() == 0) {
                     group.getSuspects().recordDelay(List.of(source.server()));
                 }

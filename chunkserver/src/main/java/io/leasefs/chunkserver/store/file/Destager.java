@@ -152,11 +152,13 @@ final class Destager {
         if (journal.isFailed()) {
             return backlog.replica.needsDestaging();
         }
-        long retainedBytes = Math.min(journal.getSizeBytes() / 2, journal.isExternal() ? Long.MAX_VALUE : localRetainedBytes);
+        long retainedBytes =
+                Math.min(journal.getSizeBytes() / 2, journal.isExternal() ? Long.MAX_VALUE : localRetainedBytes);
         long limitAddress = journal.getEndAddress() - retainedBytes;
         // Reserved replicas become due together, so that their repeated headers share a sync.
         long periodBytes = backlog.replica.hasPackets() ? 1 : Long.highestOneBit(retainedBytes / 2);
-        return backlog.getRetainedAddress() < Math.ceilDiv(limitAddress, periodBytes) * periodBytes || blocksBulkWrites(backlog);
+        return backlog.getRetainedAddress() < Math.ceilDiv(limitAddress, periodBytes) * periodBytes
+                || blocksBulkWrites(backlog);
     }
 
     private boolean blocksBulkWrites(Backlog backlog) {
