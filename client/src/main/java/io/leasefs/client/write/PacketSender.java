@@ -318,7 +318,7 @@ final class PacketSender {
         // Probes must not add to an overload, so the wait at least doubles from one to the next.
         long minSendNanos = (startNanos + nowNanos) / 2;
         newest.chunk.probePipeline(getProbeTimeoutNanos(), minSendNanos, newest.getTransferNanos(nowNanos), nowNanos);
-        deadlineNanos = Math.min(deadlineNanos, probeZones(newest.chunk.probe, minSendNanos, nowNanos));
+        deadlineNanos = Math.min(deadlineNanos, probeReserves(newest.chunk.probe, minSendNanos, nowNanos));
         if (nowNanos < dueNanos) {
             return Math.min(dueNanos, deadlineNanos);
         }
@@ -369,16 +369,16 @@ final class PacketSender {
     }
 
     /**
-     * Probes the next reserves and the standbys once {@code activeProbe} has had no answer for a quarter of its timeout. If a
-     * zone is cut off, their timeouts then overlap with that one. Returns when the next step is due.
+     * Probes the next reserves and the standbys once {@code activeProbe} has had no answer for a part of its timeout. If a
+     * rack or a zone is cut off, their timeouts then overlap with that one. Returns when the next step is due.
      */
-    private long probeZones(PipelineProbe activeProbe, long minSendNanos, long nowNanos) {
+    private long probeReserves(PipelineProbe activeProbe, long minSendNanos, long nowNanos) {
         int standbyCount = chunks.listStandbys().size();
-        if (standbyCount == 0 || !activeProbe.isPending()) {
+        if ((standbyCount == 0 && (isBulkStream || !hasFlush)) || !activeProbe.isPending()) {
             return NEVER;
         }
         long dueNanos =
-                activeProbe.getRoundTripStartNanos() + health.getProbeDelayNanos() / PipelineHealth.DELAY_FACTOR;
+                activeProbe.getRoundTripStartNanos() + health.getProbeDelayNanos() / (standbyCount == 0 ? 2 : 4);
         if (nowNanos < dueNanos) {
             return dueNanos;
         }

@@ -56,7 +56,10 @@ final class PipelineHealth {
     boolean recordCommit(long nowNanos, long latencyNanos) {
         boolean isPrompt = latencyNanos < getLongDelayNanos();
         delayNanos = adaptDelay(delayNanos, getFloorNanos(), latencyNanos, nowNanos - lastCommitNanos);
-        probeDelayNanos = Math.min(probeDelayNanos, delayNanos);
+        // A commit includes a round trip, and a healthy stream sends no probe that would lower the delay.
+        probeDelayNanos = Math.min(
+                Math.min(probeDelayNanos, delayNanos),
+                adaptDelay(probeDelayNanos, MIN_FLOOR_NANOS / 2, latencyNanos, nowNanos - lastCommitNanos));
         budgetNanos = Math.min(MAX_BUDGET_NANOS, budgetNanos + Math.abs(nowNanos - lastCommitNanos));
         lastCommitNanos = nowNanos;
         return isPrompt;

@@ -96,6 +96,15 @@ class PipelineHealthTest {
     }
 
     @Test
+    void promptCommitsLowerProbeDelayAfterSlowAnswer() {
+        health.recordAnswer(0, MILLISECONDS.toNanos(100));
+
+        recordFlushes(0, 60, 3);
+
+        assertThat(NANOSECONDS.toMillis(health.getProbeDelayNanos())).isEqualTo(12);
+    }
+
+    @Test
     void limitsEarlyHedgesToEightAndThenOnePerMinute() {
         recordFlushes(0, 60, 3);
         for (int hedgeIndex = 0; hedgeIndex < 8; hedgeIndex++) {
