@@ -259,7 +259,15 @@ class WriterTest extends SimulatedClientFixture {
     @Test
     void persistentDamageInTransitEndsInErrorAndIsNeverVisible() throws IOException {
         AsyncWriter writer = startRecording(writerClient, PATH);
-        cluster.getNetwork().corruptMessages(envelope -> envelope.source().equals(writerClient.getHost()));
+        cluster.getNetwork().rewriteMessages(delivery -> {
+            byte[] payload = delivery.payload().clone();
+            if (delivery.message() instanceof PipelineRequest && payload.length > 0) {
+                // Any bit except those of the tag, which receivers ignore.
+                int index = cluster.getScheduler().getRandom().nextInt(payload.length - Integer.BYTES);
+                payload[index < Packets.TAG_INDEX ? index : index + Integer.BYTES] ^= (byte) (1 << (index % 8));
+            }
+            return List.of(new MessageRewriter.Delivery(delivery.message(), payload));
+        });
 
         writeNext(writer, 1000);
 
