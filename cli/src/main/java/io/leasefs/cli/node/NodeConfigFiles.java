@@ -100,7 +100,7 @@ public final class NodeConfigFiles {
             Setting.createSize(
                     IMAGE_THRESHOLD,
                     MetadataNodeConfig.DEFAULT_IMAGE_THRESHOLD_BYTES,
-                    "the log bytes after which this server writes a new image. If a twelfth of the last image's"
+                    "the log bytes after which this server writes a new image. If a 24th of the last image's"
                             + " size is more, that is the threshold"),
             Setting.createOptional(
                     BACKUP_DIRECTORY,

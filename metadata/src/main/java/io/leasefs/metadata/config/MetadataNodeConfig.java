@@ -25,7 +25,7 @@ public record MetadataNodeConfig(
         MetadataSettings settings,
         long imageThresholdBytes,
         @Nullable BackupSettings backups) {
-    public static final long DEFAULT_IMAGE_THRESHOLD_BYTES = 128 << 20;
+    public static final long DEFAULT_IMAGE_THRESHOLD_BYTES = 64 << 20;
 
     public MetadataNodeConfig {
         checkArgument(

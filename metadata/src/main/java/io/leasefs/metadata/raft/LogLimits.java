@@ -11,7 +11,7 @@ package io.leasefs.metadata.raft;
  */
 public record LogLimits(
         long imageThresholdBytes, long imageThresholdEntryCount, long throttleBytes, long reserveBytes) {
-    private static final int IMAGE_SIZE_DIVISOR = 12;
+    private static final int IMAGE_SIZE_DIVISOR = 24;
     private static final int THROTTLE_FACTOR = 4;
 
     public static LogLimits fromImageThreshold(long imageThresholdBytes) {
