@@ -46,7 +46,7 @@ final class RaftMember implements AutoCloseable {
     private static final String GROUP_ID = "metadata";
     private static final long MAINTENANCE_INTERVAL_MILLIS = 100;
 
-    /** A running member answers a probe within these rounds of maintenance. */
+    /** If one member is absent, a running one answers a probe within these rounds of maintenance. */
     private static final long ROUNDS_BEFORE_EARLY_REPLAY = 5;
 
     private static final long ROUNDS_PER_COMMIT_HINT = 10;
@@ -82,7 +82,8 @@ final class RaftMember implements AutoCloseable {
     private volatile long obsoleteLogEndIndex;
 
     private volatile LongSupplier commitIndex = () -> 0;
-    private final AtomicLong roundCount = new AtomicLong();
+    private volatile boolean hasProbeFailed;
+private final AtomicLong roundCount = new AtomicLong();
 
     /** Loads the stored state and starts the node. It blocks, and needs the event loop to run. */
     RaftMember(MemberContext context, LogStateMachine stateMachine) throws IOException {
@@ -378,7 +379,7 @@ final class RaftMember implements AutoCloseable {
             if (!gate.isOpen()) {
                 probePeers();
             }
-            if (roundCount.get() == ROUNDS_BEFORE_EARLY_REPLAY) {
+            if (!gate.isOpen() && hasProbeFailed && roundCount.get() >= ROUNDS_BEFORE_EARLY_REPLAY) {
                 startEarlyReplay();
             } else if (roundCount.get() % ROUNDS_PER_COMMIT_HINT == 0) {
                 storeCommitHint();
@@ -427,7 +428,7 @@ final class RaftMember implements AutoCloseable {
         Stream.concat(context.memberAddresses().stream(), Memberships.listAddresses(membership).stream())
                 .distinct()
                 .filter(peer -> !peer.equals(context.address()))
-                .forEach(peer -> transport.probePeer(peer).thenAccept(response -> recordResponse(peer, response)));
+                .forEach(peer -> transport.probePeer(peer).whenComplete((response, error) -> { if (error == null) { recordResponse(peer, response); } else { hasProbeFailed = true; } }));
     }
 
     private void recordResponse(String peer, ProbeResponse response) {
