@@ -173,3 +173,16 @@ is resolved by that. A profile there had 33 to 40 CPU seconds in gRPC and TLS, 4
 | Generational Shenandoah | No leader within 37 s on the virtual machines. |
 | Replaying before the election, up to a commit index that each entry carries | Not built. After an override of the vote gate, a returning member must be able to drop committed entries, which it could not do once it has applied them. |
 | Delaying the clients' handshakes until the view is complete | Not built. The view would come earlier, and the last writer later. |
+
+## A third attempt at 20 s
+
+`bench failover --tls --full-log --chunks 312000000 --chunk-servers 2500 --leases 9000` fills the log with creates, closes, deletes and renames in the largest directory.
+Each server had 8 cores of one idle machine, and the emulators and writers shared the other 8. With 127 MB of log the view was complete 28.8 and 25.6 s after the kill.
+
+In the second start the image was loaded after 7.7 s, and the replay took the other 18 s. The loop used 13 CPU seconds, 10 of them for the edits, with no
+method above 0.9. The whole process used 107 CPU seconds, or half of its cores. So the replay's one thread sets the time.
+
+| Change | Why, and its own gain |
+|---|---|
+| A member stores its commit index, and replays up to it while its vote gate waits for members that are starting too | The replay no longer waits for the slowest image. On one machine the members load equally fast, so there is no gain to measure. An earlier objection was that a member cannot undo entries that an override has given up. It now stops and is refilled, as one that was only cut off does, and it never replays early beside a running group |
+| The image threshold is a 24th of the image and at least 64 MiB, half of what it was | It halves the replay. It doubles the images, to 34 MB/s at 20,000 edits/s, and a follower must download one within 48 s at that rate |

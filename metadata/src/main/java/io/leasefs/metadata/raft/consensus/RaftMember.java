@@ -83,7 +83,7 @@ final class RaftMember implements AutoCloseable {
 
     private volatile LongSupplier commitIndex = () -> 0;
     private volatile boolean hasProbeFailed;
-private final AtomicLong roundCount = new AtomicLong();
+    private final AtomicLong roundCount = new AtomicLong();
 
     /** Loads the stored state and starts the node. It blocks, and needs the event loop to run. */
     RaftMember(MemberContext context, LogStateMachine stateMachine) throws IOException {
@@ -428,7 +428,13 @@ private final AtomicLong roundCount = new AtomicLong();
         Stream.concat(context.memberAddresses().stream(), Memberships.listAddresses(membership).stream())
                 .distinct()
                 .filter(peer -> !peer.equals(context.address()))
-                .forEach(peer -> transport.probePeer(peer).whenComplete((response, error) -> { if (error == null) { recordResponse(peer, response); } else { hasProbeFailed = true; } }));
+                .forEach(peer -> transport.probePeer(peer).whenComplete((response, error) -> {
+                    if (error == null) {
+                        recordResponse(peer, response);
+                    } else {
+                        hasProbeFailed = true;
+                    }
+                }));
     }
 
     private void recordResponse(String peer, ProbeResponse response) {

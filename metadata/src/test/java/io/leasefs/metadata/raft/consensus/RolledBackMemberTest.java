@@ -416,32 +416,34 @@ class RolledBackMemberTest {
         group.members.stream().filter(TestMember::isRunning).forEach(TestMember::waitUntilNoImageIsDue);
     }
 
-@Test
-void memberThatReplayedEntriesWhichAnOverrideGaveUpIsRefilled() throws IOException {
-    try (var group = new TestGroup(directory, 3, TestGroup.NO_IMAGES)) {
-        group.commitEntries(3);
-        group.assertAcknowledgedEntriesEverywhere();
-        TestMember wipedMember = group.members.get(0);
-        TestMember absentMember = group.members.get(2);
-        group.transferLeadership(group.members.get(1));
-        group.members.get(1).stop();
-        group.commitEntries(3);
-        group.assertAcknowledgedEntriesEverywhere();
-        absentMember.stop();
-        absentMember.isIsolated = true;
-        wipedMember.stopAndReplaceDisk(wipedMember.createSpareDisk(true));
-        TestGroup.startMembers(group.members);
-        waitUntil("the member has replayed its log", () -> absentMember.stateMachine.entries.containsAll(group.acknowledgedEntries));
-        group.acknowledgedEntries.subList(3, 6).clear();
+    @Test
+    void memberThatReplayedEntriesWhichAnOverrideGaveUpIsRefilled() throws IOException {
+        try (var group = new TestGroup(directory, 3, TestGroup.NO_IMAGES)) {
+            group.commitEntries(3);
+            group.assertAcknowledgedEntriesEverywhere();
+            TestMember wipedMember = group.members.get(0);
+            TestMember absentMember = group.members.get(2);
+            group.transferLeadership(group.members.get(1));
+            group.members.get(1).stop();
+            group.commitEntries(3);
+            group.assertAcknowledgedEntriesEverywhere();
+            absentMember.stop();
+            absentMember.isIsolated = true;
+            wipedMember.stopAndReplaceDisk(wipedMember.createSpareDisk(true));
+            TestGroup.startMembers(group.members);
+            waitUntil(
+                    "the member has replayed its log",
+                    () -> absentMember.stateMachine.entries.containsAll(group.acknowledgedEntries));
+            group.acknowledgedEntries.subList(3, 6).clear();
 
-        group.members.subList(0, 2).forEach(TestMember::overrideVoteGate);
-        group.commitEntries(6);
-        absentMember.isIsolated = false;
+            group.members.subList(0, 2).forEach(TestMember::overrideVoteGate);
+            group.commitEntries(6);
+            absentMember.isIsolated = false;
 
-        waitUntil("the diverged member stops", () -> absentMember.fatalError != null);
-        absentMember.stop();
-        absentMember.start();
-        group.assertAcknowledgedEntriesEverywhere();
+            waitUntil("the diverged member stops", () -> absentMember.fatalError != null);
+            absentMember.stop();
+            absentMember.start();
+            group.assertAcknowledgedEntriesEverywhere();
+        }
     }
-}
 }
