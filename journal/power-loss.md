@@ -104,3 +104,8 @@ clients and gateways kept their power.
   its chunk servers refused to restart. It shows that unsynced writes were dropped, but does not exercise the checkers.
 
 [The promise audit](promise-audit.md) repeats these faults on later commits.
+
+## The journal store
+
+The question for separate machines: does the journal store keep every acknowledged byte through power losses, with and without a `journal.directory`? A killed process
+keeps its page cache, so one machine cannot show a missing sync. Eight small machines suffice.
