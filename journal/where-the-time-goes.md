@@ -74,3 +74,7 @@ A client whose call was late by 150 ms pinged the leader every 50 to 300 ms, and
 | 1,000 | 3 s | not finished | not finished | 1.61 |
 
 The price is that a client of a slow leader notices its failure later, by up to twice the last response time. A recording client does not depend on that, because the new leader announces itself.
+
+## After the changes to the roll-over
+
+The question: do fewer calls per file, fewer pings and the leader's request queues end the collapse, and what does the leader's loop do then? The simulator's leader has a fixed call rate, and emulated servers send no packets through a tunnel.
