@@ -78,3 +78,23 @@ The price is that a client of a slow leader notices its failure later, by up to 
 ## After the changes to the roll-over
 
 The question: do fewer calls per file, fewer pings and the leader's request queues end the collapse, and what does the leader's loop do then? The simulator's leader has a fixed call rate, and emulated servers send no packets through a tunnel.
+
+The build had the changes of [roll-over](roll-over.md), the pings, and the leader's queues, so their single gains are not from this run.
+
+| Period | Flush: p50; p99 | Limit: p50; p99 | Worst flush of the median machine; 90%; the last | The slowest 1% waited for |
+|---|---|---|---|---|
+| no fault | 24; 11,494 | 16; 269 | 397; 1,409; 19,982 | one generator that started 20 s late |
+| 12 servers paused | 21; 7,822 | 15; 246 | 352; 1,485; 25,870 | the same generator |
+| leader killed | 19; 317 | 14; 156 | 292; 1,124; 2,406 | the first hop 52%, the generator's timer 28% |
+| a rack of 120 paused | 26; 539 | 19; 296 | 440; 1,656; 3,243 | the first hop 62%, the generator's timer 20% |
+| roll-over of all feeds, its first flush | **9,130; 15,727** | about 100 | 14,484; 16,542; 29,514 | the leader: at the median 1.5 s to close, 3.5 s to create and 3.1 s for the first chunk |
+| a zone of 828 killed, the next flush | **3,481; 9,680** | a hedge delay and one trip, about 100 | 6,758; 18,165; 33,758 | the leader |
+
+- **The roll-over takes a third of the time, and is still 90 times its limit.** At its peak the leader completed 2,500 first flushes per second. Its two tunnel processes were each 93% busy, and 70% without a fault.
+  So on these machines the leader's packet rate is the limit, and 2,500 servers' heartbeats and reports use most of it.
+- **The zone failed 10 s after most roll-overs had ended,** and 7,158 of the feeds had to ask the leader. The likely reason is that they had no standby yet, because a slow leader postpones them.
+- **The leader gave way ten times** because its link was slower than those of its followers, twice during the roll-over and three times after the zone's loss. Each successor inherited the load, and the view
+  stayed incomplete for a minute. A successor now waits for 30 s, and for up to 8 minutes after repetitions. That has not been run at this size.
+- **One of 18,058 files could not be read** while the zone was down: [the likely cause](bugs/congested-writer-placed-chunk-in-one-zone.md). No feed failed, and the other 322 GB were correct.
+- **A mistake of the method:** the flight recorder ran on the metadata servers from 5 s before the first period. JRaft handles SIGUSR2, with which the JVM suspends a thread for a sample, so the profile was empty
+  and the handler wrote thousands of log lines. Three of the ten handovers came before that. The launcher now gives the JVM another signal.

@@ -79,7 +79,12 @@ public final class ReplicaPlacer<C extends PlacementCandidate> {
                 && topology.hasSetsInAllZones()
                 && pool.getZoneCount() < Protocols.REPLICA_COUNT;
         var constraints = new PipelineConstraints(
-                ignoresOmittedZone ? request.toBuilder().clearOmittedZone().build() : request, topology);
+                SilentServers.limitToOneZone(
+                        ignoresOmittedZone
+                                ? request.toBuilder().clearOmittedZone().build()
+                                : request,
+                        topology),
+                topology);
         return setPlacer == null
                 ? placeOnAnyServers(request, constraints, wallClockMillis, random)
                 : placeOnSet(setPlacer, request, constraints, wallClockMillis, random);

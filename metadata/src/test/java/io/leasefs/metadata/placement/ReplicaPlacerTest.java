@@ -4,6 +4,7 @@ import static io.leasefs.metadata.placement.FakeServer.createPlacer;
 import static io.leasefs.metadata.placement.FakeServer.createServers;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import io.leasefs.protocol.wire.AllocatePipeline;
 import io.leasefs.protocol.wire.Pipeline;
 import io.leasefs.protocol.wire.ServerEndpoint;
@@ -274,6 +275,22 @@ class ReplicaPlacerTest {
         assertThat(placePipeline(servers, request.addSilentStorageIds(3)))
                 .extracting(FakeServer::getZone)
                 .containsOnly("1");
+    }
+
+    /** A writer whose own link is congested finds servers silent in every zone that it happens to use. */
+    @ParameterizedTest
+    @CsvSource({"21, '1 4 2 5'", "21, '1 4 7 2 5'", "3, '1 4 2 5'"})
+    void silentServersOfTwoZonesDoNotConfineChunkToTheThird(int rackCount, String silentIds) {
+        List<FakeServer> servers = createServers(252, index -> index % 3 + "/" + index % rackCount);
+        var request = AllocatePipeline.newBuilder();
+        Splitter.on(' ').split(silentIds).forEach(id -> request.addSilentStorageIds(Long.parseLong(id)));
+
+        for (int attempt = 0; attempt < 200; attempt++) {
+            assertThat(placePipeline(servers, request).stream()
+                            .map(FakeServer::getZone)
+                            .distinct())
+                    .containsExactlyInAnyOrder("1", "2");
+        }
     }
 
     @Test

@@ -49,6 +49,7 @@ final class LeadershipMonitor implements AutoCloseable {
     private final ElectionWatchdog watchdog;
     private final SlowDiskDetector slowDiskDetector = new SlowDiskDetector();
     private final SlowLinkDetector slowLinkDetector;
+    private final LinkHandoverBackoff linkBackoff = new LinkHandoverBackoff();
     private final ScheduledExecutorService thread;
     private CompletableFuture<?> linkCheck = CompletableFuture.completedFuture(null);
     private long nextReplayCheckMillis = Long.MIN_VALUE;
@@ -97,7 +98,10 @@ final class LeadershipMonitor implements AutoCloseable {
 
     /** Reports that the leader of {@code term} has stopped its heartbeats on purpose. */
     void onLeaderYielded(long term) {
-        thread.execute(() -> watchdog.expectSilence(term, Utils.monotonicMs()));
+        thread.execute(() -> {
+            watchdog.expectSilence(term, Utils.monotonicMs());
+            linkBackoff.recordHandover(Utils.monotonicMs());
+        });
     }
 
     private void checkLeadership(List<String> memberAddresses) {
@@ -123,6 +127,7 @@ final class LeadershipMonitor implements AutoCloseable {
                 checkReplay(memberAddresses, nowMillis);
             } else if (linkCheck.isDone()
                     && nowMillis >= nextHandoverMillis
+                    && linkBackoff.allowsHandover(nowMillis)
                     && slowLinkDetector.isLinkSuspected(memberAddresses)) {
                 long term = state.getTerm();
                 linkCheck = slowLinkDetector.confirmSuspicion(memberAddresses).thenAccept(isConfirmed -> {
