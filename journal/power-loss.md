@@ -109,3 +109,14 @@ clients and gateways kept their power.
 
 The question for separate machines: does the journal store keep every acknowledged byte through power losses, with and without a `journal.directory`? A killed process
 keeps its page cache, so one machine cannot show a missing sync. Eight small machines suffice.
+
+Three clusters of c51f3a8a shared three metadata machines and four storage machines, with two chunk servers of each cluster, TLS, journals of 64 MiB and chunks of 4 MiB. For 240 s each ran
+`fault-test load --clients 3` and 24 feeds with four flushes per second, followers and two roll-overs. The power failed four times for all chunk servers, once during their start; twice for all servers; once for the metadata servers; and once for one machine.
+
+| Journal | History | Feeds | `fsck` | Worst flush |
+|---|---|---|---|---|
+| on the disk | no violation in 34,463 operations | 771 MB correct, none failed | clean; 19 of 116 files have an unproven end | 33 s |
+| in `journal.directory` | no violation in 38,468 | the same | clean; 16 of 122 | 22 s |
+| control: its syncs do nothing | never verified, because 12 files stayed in recovery | the read-back did not end | 201 of 796 chunks missing | |
+
+The control shows that the test detects a missing sync, and that the cluster then reports the loss. The waits are mostly starts: six servers on three cores took 7 to 15 s.
