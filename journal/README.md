@@ -40,6 +40,8 @@ describes the code of its time, and some of the commits that it names are not in
 - [refused-segments](refused-segments.md): a manifest over segments that were refused
 - [entity-tags](entity-tags.md): tags that never repeat, downloads of growing files, and the order of S3 keys
 - [s3-api](s3-api.md): S3 signatures without a secret on the gateway
+- [s3-writes](s3-writes.md): write delegations, multipart uploads, and directories that vanish
+- [quotas-and-events](quotas-and-events.md): the usage of every directory, the change feed, and nested listings
 - [mount](mount.md): the FUSE binding, and files that grow or are replaced
 - [hadoop-compatibility](hadoop-compatibility.md): one adapter jar for Hadoop 3.3.4 and later
 - [other-paths](other-paths.md): small files, the Hadoop adapter and the start-up time of commands

@@ -410,7 +410,9 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
     private static boolean isGrowth(MetadataRequest request) {
         return request.hasAllocate()
                 || request.getEdit().hasCreate()
-                || request.getEdit().hasMakeDirectory();
+                || request.getEdit().hasMakeDirectory()
+                || request.getEdit().getObject().hasStartUpload()
+                || request.getEdit().getObject().hasPutDirectory();
     }
 
     NodeRegistry getNodeRegistry() {

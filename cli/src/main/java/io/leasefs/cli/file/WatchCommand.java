@@ -30,10 +30,18 @@ public final class WatchCommand extends ClientCommand {
     @Option(names = "--json", description = "Print one JSON object per event.")
     boolean isJson;
 
+    @Option(
+            names = "--print-cursor",
+            description = "Print the present cursor and exit, so that a script can store where it starts.")
+    boolean printsCursor;
+
     @Override
     protected void validateOptions() {
         if (!ChangeFeed.isValidCursor(cursor)) {
             throw createUsageError("--cursor has the form 0-123, as in an event");
+        }
+        if (printsCursor && (isJson || !cursor.isEmpty())) {
+            throw createUsageError("--print-cursor excludes --cursor and --json");
         }
     }
 
@@ -42,6 +50,10 @@ public final class WatchCommand extends ClientCommand {
         var feed = new ChangeFeed(client.getAsyncClient(), path.toString(), cursor);
         if (cursor.isEmpty()) {
             printChanges(feed.waitForChanges());
+            if (printsCursor) {
+                stdout.printLine("%s", feed.getCursor());
+                return;
+            }
             System.err.println("leasefs: watching from cursor " + feed.getCursor());
         }
         while (true) {

@@ -38,7 +38,6 @@ public final class Quotas {
 
     private static final int MAX_PAGE_SIZE = 250;
     private static final int MAX_STATUS_COUNT = 100;
-    private static final long MAX_UNFLUSHED_RECORDING_BYTES = 256 << 20;
 
     private final LongAVLTreeSet directoryIds = new LongAVLTreeSet();
 
@@ -54,7 +53,7 @@ public final class Quotas {
     }
 
     /** Refuses a chunk for a bulk writer below a directory that has reached its byte limit. */
-    public void checkAllocation(FileInode file, FeedTable feeds) throws LeaseFsException {
+    public void checkAllocation(FileInode file, boolean isBulk, FeedTable feeds) throws LeaseFsException {
         if (directoryIds.isEmpty()) {
             return;
         }
@@ -70,9 +69,11 @@ public final class Quotas {
             return;
         }
         FeedRecord feed = feeds.findFeed(file.id());
-        long unflushedBytes = file.extents().getLength() - file.flushPoint();
-        if ((feed == null || !feed.getOpenFileIdsList().contains(file.id()))
-                && unflushedBytes > Math.min(file.flushPoint(), MAX_UNFLUSHED_RECORDING_BYTES)) {
+        // The catch-up of a named feed can look like a bulk write.
+        boolean isNamed = feed != null
+                && feed.getOpenFileIdsList().contains(file.id())
+                && (feed.getHasOwnName() || feed.getRecorderId() != 0);
+        if (isBulk && !isNamed) {
             for (DirectoryInode directory : listLimitedAncestors(file)) {
                 checkBytes(describeLimit(directory), 0);
             }

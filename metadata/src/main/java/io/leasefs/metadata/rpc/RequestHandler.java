@@ -252,7 +252,7 @@ final class RequestHandler {
     private Read createAllocation(AllocatePipeline request) {
         return response -> {
             FileInode file = state.getFileEditor().getLeasedFile(request.getLease());
-            state.getNamespace().getQuotas().checkAllocation(file, state.getFeeds());
+            state.getNamespace().getQuotas().checkAllocation(file, request.getIsBulk(), state.getFeeds());
             return response.setPipeline(choosePipeline(request));
         };
     }

@@ -15,6 +15,7 @@ import io.leasefs.protocol.security.Permission;
 import io.leasefs.protocol.wire.Quota;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -63,6 +64,7 @@ class QuotaTest extends LifecycleFixture {
         assertRefusal(() -> client.writeFile("/out/bulk", new byte[40 * chunkBytes]));
         for (int count = 0; count < 80; count++) {
             recording.writeAndFlush(new byte[chunkBytes / 2]);
+            cluster.runFor(Duration.ofMillis(200));
         }
         assertThat(recording.closeFile()).isEqualTo(40L * chunkBytes);
         AsyncWriter nextFile = cluster.waitForResult(new FeedClient(asyncClient).createNamedFeedFile("/out/next"));
@@ -70,6 +72,19 @@ class QuotaTest extends LifecycleFixture {
                 .joinFeed());
         cluster.waitForResult(nextFile.write(ByteBuffer.allocate(40 * chunkBytes)));
         assertThat(cluster.waitForResult(nextFile.close())).isEqualTo(40L * chunkBytes);
+    }
+
+    @Test
+    void endsFlushingWriterThatNeverPauses() throws IOException {
+        SimulatedClient.BlockingWriter transcoder = client.createFile("/out/transcoded");
+        long endNanos =
+                cluster.getScheduler().getNanoTime() + Duration.ofSeconds(20).toNanos();
+
+        assertRefusal(() -> {
+            while (cluster.getScheduler().getNanoTime() < endNanos) {
+                transcoder.writeAndFlush(new byte[chunkBytes / 64]);
+            }
+        });
     }
 
     @Test

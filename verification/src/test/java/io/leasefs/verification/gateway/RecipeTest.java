@@ -72,12 +72,13 @@ class RecipeTest {
     void makesProxyOfEachRecordingAlsoAfterRestart() throws Exception {
         Path recording = directory.resolve("recording.ts");
         Ffmpeg.runCommand("-i " + clip + " -t 1 -an -c copy " + recording).assertSuccess();
-        RunningCommand loop = recipes.startRecipe("Make a proxy of each recording");
-        waitUntil("the watch has started", () -> loop.getErrorText().contains("watching from cursor"));
-        gateway.putFile(DIRECTORY + "/first.ts", Files.readAllBytes(recording));
-        gateway.waitForLength("/proxies" + DIRECTORY + "/first.mp4", 1);
-
+        recipes.startRecipe("Make a proxy of each recording");
+        waitUntil(
+                "the first cursor is stored",
+                () -> directory.resolve("cursor").toFile().length() > 0);
         recipes.close();
+
+        gateway.putFile(DIRECTORY + "/unplayable.ts", new byte[100]);
         gateway.putFile(DIRECTORY + "/second%20one.ts", Files.readAllBytes(recording));
         recipes.startRecipe("Make a proxy of each recording");
 
@@ -86,6 +87,7 @@ class RecipeTest {
         assertThat(Ffmpeg.decodeFrames(
                         "-i " + Files.write(directory.resolve("result.mp4"), gateway.readFile(proxyPath))))
                 .hasSameSizeAs(Ffmpeg.decodeFrames("-i " + recording));
+        assertThat(Files.readAllLines(directory.resolve("failed"))).containsOnly(DIRECTORY + "/unplayable.ts");
     }
 
     @Test
