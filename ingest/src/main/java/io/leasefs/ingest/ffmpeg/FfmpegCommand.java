@@ -4,16 +4,20 @@ import com.google.common.base.Splitter;
 import io.leasefs.ingest.camera.RemuxOptions;
 import io.leasefs.protocol.FeedSource;
 import io.leasefs.protocol.wire.IngestContainer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The arguments and the input script of one ffmpeg child. The source is only in the script, which the child reads from a pipe, so
  * it is neither visible to other users nor parsed as an option.
  */
 final class FfmpegCommand {
-    private static final String TIMEOUT_MICROS = "8000000";
+    static final Duration TIMEOUT = Duration.ofSeconds(8);
+
+    private static final long TIMEOUT_MICROS = TimeUnit.MICROSECONDS.convert(TIMEOUT);
 
     /** Others could redirect the child, as {@code http_proxy} does, or make it log the source, as {@code FFREPORT} does. */
     private static final Set<String> INHERITED_VARIABLES = Set.of("PATH", "LD_LIBRARY_PATH");

@@ -2,6 +2,7 @@ package io.leasefs.ingest.ffmpeg;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.leasefs.ingest.camera.CameraConnection;
 import io.leasefs.ingest.camera.RemuxOptions;
@@ -93,6 +94,7 @@ final class FfmpegConnection implements CameraConnection {
 
     private Outcome copyOutput(Process process) throws IOException, InterruptedException {
         child.complete(process.toHandle());
+        Stopwatch stopwatch = Stopwatch.createStarted();
         var log = new FfmpegLog(source, options);
         var areOptionsSuitable = new CompletableFuture<Boolean>();
         Thread logReader =
@@ -117,7 +119,7 @@ final class FfmpegConnection implements CameraConnection {
         }
         int exitStatus = process.waitFor();
         Uninterruptibles.joinUninterruptibly(logReader);
-        return log.createOutcome(exitStatus, hasOutput);
+        return log.createOutcome(exitStatus, hasOutput, stopwatch.elapsed());
     }
 
     private void readLog(Process process, FfmpegLog log, CompletableFuture<Boolean> areOptionsSuitable) {

@@ -8,6 +8,7 @@ import io.leasefs.ingest.camera.RemuxOptions;
 import io.leasefs.protocol.FeedSource;
 import io.leasefs.protocol.wire.IngestContainer;
 import io.leasefs.protocol.wire.IngestState;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -113,7 +114,7 @@ final class FfmpegLog {
                 options.omitsAudio());
     }
 
-    Outcome createOutcome(int exitStatus, boolean hasOutput) {
+    Outcome createOutcome(int exitStatus, boolean hasOutput, Duration lifetime) {
         String message = errors.isEmpty() ? "ffmpeg has exited with status " + exitStatus : String.join("; ", errors);
         RemuxOptions requiredOptions = getRequiredOptions();
         if (!requiredOptions.equals(options)) {
@@ -140,6 +141,14 @@ final class FfmpegLog {
         }
         boolean isBadStream = !hasNetworkFailure
                 && (hasHeaderFailure || message.contains("Invalid") || message.contains("whitelist"));
+        if (isBadStream
+                && !isInputOpen
+                && lifetime.compareTo(FfmpegCommand.TIMEOUT) >= 0
+                && source.getScheme().startsWith("rtsp")) {
+            // ffmpeg reports the timeout of an RTSP request as invalid data.
+            return new Outcome(
+                    IngestState.CAMERA_SILENT, "the camera accepts the connection, but does not answer", null);
+        }
         return new Outcome(isBadStream ? IngestState.BAD_STREAM : IngestState.CAMERA_UNREACHABLE, message, null);
     }
 }

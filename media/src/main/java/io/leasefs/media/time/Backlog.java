@@ -2,7 +2,7 @@ package io.leasefs.media.time;
 
 /**
  * Watches the delay of frames that have waited: their arrival time minus the time that their timestamps give them. It falls while their
- * sender catches up, and rises in one step if the sender is interrupted. Only a constant delay shows that no more frames wait.
+ * sender catches up, and rises in one step if the sender is interrupted. Only a delay that does not fall shows that no more frames wait.
  */
 final class Backlog {
     /** A smaller delay, or a smaller decrease of it, is jitter. */
@@ -19,18 +19,24 @@ final class Backlog {
     private long minDelayMillis;
     private long mediaMillis;
     private long lastArrivalMillis;
+    private long lastDelayMillis;
+    private long firstArrivalMillis;
     private int arrivalCount;
+    private boolean mayBeInterrupted;
 
-    /** The backlog ends once {@code windowMillis} of footage have had a constant delay. */
+    /** The backlog ends once {@code windowMillis} of footage have not lowered the delay. */
     Backlog(long windowMillis) {
         this.windowMillis = windowMillis;
     }
 
     void addFrame(long offset, long durationMillis, long arrivalMillis, long delayMillis) {
-        if (firstOffset < 0
-                || delayMillis < firstDelayMillis - MAX_JITTER_MILLIS
-                || delayMillis > firstDelayMillis + MAX_RISE_MILLIS) {
+        boolean hasFallen = delayMillis < firstDelayMillis - MAX_JITTER_MILLIS;
+        // Two rises without a fall between them come from a source that is slower than its timestamps.
+        boolean isInterruption = mayBeInterrupted && delayMillis > lastDelayMillis + MAX_RISE_MILLIS;
+        if (firstOffset < 0 || hasFallen || isInterruption) {
+            mayBeInterrupted = !isInterruption;
             firstOffset = offset;
+            firstArrivalMillis = arrivalMillis;
             firstDelayMillis = delayMillis;
             minDelayMillis = delayMillis;
             mediaMillis = 0;
@@ -41,13 +47,15 @@ final class Backlog {
             arrivalCount += arrivalMillis == lastArrivalMillis ? 0 : 1;
         }
         lastArrivalMillis = arrivalMillis;
+        lastDelayMillis = delayMillis;
     }
 
     boolean hasEnded() {
-        return mediaMillis >= windowMillis && arrivalCount >= MIN_ARRIVAL_COUNT;
+        return arrivalCount >= MIN_ARRIVAL_COUNT
+                && (mediaMillis >= windowMillis || lastArrivalMillis - firstArrivalMillis >= 2 * windowMillis);
     }
 
-    /** Returns the offset of the first frame with the constant delay. */
+    /** Returns the offset of the first frame since which the delay has not fallen. */
     long getFirstOffset() {
         return firstOffset;
     }

@@ -1,5 +1,6 @@
 package io.leasefs.media.time;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -97,6 +98,28 @@ class CaptureTimerTest {
         for (int second = 0; second < 60; second++) {
             assertThat(listKeyFrameTimes().get(second) - 1000L * second).isBetween(0L, 100L);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {45, 80, 1000})
+    void returnsToArrivalTimesIfSourceIsSlowerThanItsTimestamps(int intervalMillis) {
+        addFrames(0, 30, index -> intervalMillis * index);
+        timer.addReceiverStall(3000);
+        addFrames(30, 101, index -> intervalMillis * index);
+
+        assertThat(listKeyFrameTimes().subList(3, 5)).containsExactly(75L * intervalMillis, 100L * intervalMillis);
+    }
+
+    @Test
+    void startsFileBetweenMarksAtEndOfPreviousFile() {
+        for (int index = 0; index < 30; index++) {
+            addFrames(index, index + 1, frameIndex -> 40 * frameIndex);
+            timer.markKeyFrame(0);
+        }
+
+        TimeMark end = requireNonNull(timer.findEndMark(1500));
+
+        assertThat(timer.findStartMark(1500)).extracting(TimeMark::timeMillis).isEqualTo(end.timeMillis());
     }
 
     @Test

@@ -18,6 +18,7 @@ import io.leasefs.testkit.Clips;
 import io.leasefs.verification.acceptance.CommandResult;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -98,9 +99,12 @@ class FeedCommandTest extends IngestFixture {
                 .assertSuccess();
         addFeed("/missing", "http://%s/missing?password=%s".formatted(address, PASSWORD));
         addFeed("/silent", "http://user:%s@%s/silent".formatted(PASSWORD, address));
+        var muteCamera = resources.register(new ServerSocket(0, 50, InetAddress.getLoopbackAddress()));
+        addFeed("/mute", "rtsp://127.0.0.1:%d/stream".formatted(muteCamera.getLocalPort()));
         waitForState("/refused", IngestState.PASSWORD_REFUSED);
         waitForState("/missing", IngestState.CAMERA_UNREACHABLE);
         waitForState("/silent", IngestState.CAMERA_SILENT);
+        waitForState("/mute", IngestState.CAMERA_SILENT);
         var children = new ArrayList<ProcessHandle>();
         waitUntil("a child runs", () -> children.addAll(listChildren()));
 
