@@ -68,7 +68,7 @@ public final class Volume {
         WRITE_STATE
     }
 
-    /** The journal's backlog does not count as free. The spare space for it does, and so does a part that is within the reserve. */
+    /** The journal's backlog does not count as free. The spare space for it does. */
     private record Space(long capacityBytes, long freeBytes) {}
 
     private final EventLoop loop;
@@ -457,10 +457,8 @@ public final class Volume {
             }
             StateFile.writeState(disk, state);
         }
-        long capacityBytes = disk.getCapacityBytes();
-        long spareBytes =
-                Math.min(disk.resizeSpareSpace(0), backlogBytes + DiskReserve.computeReserveBytes(capacityBytes) / 2);
-        return new Space(capacityBytes, Math.max(0, disk.getAvailableBytes() + spareBytes - backlogBytes));
+        long freeBytes = disk.getAvailableBytes() + disk.resizeSpareSpace(0);
+        return new Space(disk.getCapacityBytes(), Math.max(0, freeBytes - backlogBytes));
     }
 
     private void completeCheck(ServerState state, Space newSpace) {

@@ -280,6 +280,9 @@ public final class VolumeSet {
             } else if (!volume.isFailed()) {
                 usage.setHasFailingDisk(true);
             }
+            if (!volume.isFailed() && volume.getStore().isInventoryProvisional()) {
+                usage.setHasProvisionalInventory(true);
+            }
             if (!volume.isHealthy() && volume.getOutageNanos() < Protocols.DISK_OUTAGE_GRACE.toNanos()) {
                 usage.setRecentOutageCapacityBytes(usage.getRecentOutageCapacityBytes() + volume.getCapacityBytes())
                         .setRecentOutageAvailableBytes(

@@ -17,11 +17,14 @@ final class AbsentServers {
         this.scope = scope;
     }
 
-    /** Returns the registered or connected servers, dead ones included, that have not reported all their disks in this term. */
+    /** Returns the registered or connected servers, dead ones included, that have not reported all their disks and journals in this term. */
     List<String> listNames() {
         if (listedNanos != scope.getNanos()) {
             listedNanos = scope.getNanos();
-            names = listNames(_ -> true, server -> server.getUsage().getFailedDisksCount() > 0);
+            names = listNames(
+                    _ -> true,
+                    server -> server.getUsage().getFailedDisksCount() > 0
+                            || server.getUsage().getHasProvisionalInventory());
         }
         return names;
     }

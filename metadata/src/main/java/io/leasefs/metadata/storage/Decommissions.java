@@ -85,6 +85,7 @@ final class Decommissions {
         ServerUsage usage = stream.getServer().getUsage();
         return usage.getDecommissionId() == record.getDecommissionId()
                 && usage.getReplicaCount() == 0
-                && usage.getFailedDisksCount() == 0;
+                && usage.getFailedDisksCount() == 0
+                && !usage.getHasProvisionalInventory();
     }
 }

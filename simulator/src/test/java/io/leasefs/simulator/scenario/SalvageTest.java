@@ -40,6 +40,30 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What was written after the backup returns, in its file or under {@code /salvaged}. */
 class SalvageTest extends RestoreFixture {
     @Test
+    void waitsForJournalDevicesThatAreOfflineAfterARestore() throws IOException {
+        startCluster(1, OPTIONS.withJournalDisk(true));
+        writer = writerClient.createFile(PATH);
+        flushBytes(1000);
+        ByteString backup = cluster.takeBackup();
+        flushBytes(1000);
+        writerClient.crashProcess();
+        cluster.getChunkServers().forEach(server -> {
+            server.crashProcess();
+            server.findJournalDisk().setFailed(true);
+            server.startProcess();
+        });
+
+        cluster.restoreBackup(backup);
+        runForSeconds(120);
+        assertThat(cluster.isFileClosed(PATH)).isFalse();
+        cluster.getChunkServers().forEach(server -> server.findJournalDisk().setFailed(false));
+        runForSeconds(120);
+
+        assertThat(cluster.isFileClosed(PATH)).isTrue();
+        assertThat(readRecoveredFile()).isEqualTo(writtenBytes);
+    }
+
+    @Test
     void salvagesNewerFilesLaterLeasesAndUnflushedBytes() throws IOException {
         startRecording(1);
         flushBytes(1000);

@@ -11,7 +11,8 @@ import java.time.Duration;
 
 /**
  * Allocates space on the data disk for the packets that only a journal holds, so that they can be destaged and sealed after another
- * program has filled the file system. Confined to the store's loop, unless a method says otherwise.
+ * program has filled the file system. The space counts as free, so it exceeds the backlog by at most a part of the {@link DiskReserve}.
+ * Confined to the store's loop, unless a method says otherwise.
  */
 final class SpareSpace {
     /** Covers the packets that arrive at an idle disk before the next resize. */
@@ -20,6 +21,7 @@ final class SpareSpace {
     /** Covers a file's last block, its directory entry and the file system's records of its extents. */
     private static final long FILE_OVERHEAD_BYTES = 4 * Disk.BLOCK_BYTES;
 
+    private static final long MIN_CHANGE_BYTES = 256 << 10;
     private static final long RETRY_NANOS = Duration.ofSeconds(5).toNanos();
 
     private final EventLoop loop;
@@ -28,6 +30,7 @@ final class SpareSpace {
     /** The requirement for which the space was last sized, or -1. */
     private volatile long coveredBytes = -1;
 
+    private volatile long halfReserveBytes;
     private long retryNanoTime;
     private boolean isResizing;
 
@@ -40,16 +43,17 @@ final class SpareSpace {
     /** Resizes the space if the backlog differs much from the one for which it was sized. */
     void coverBacklog(long unwrittenBytes, int fileCount) {
         long requiredBytes = unwrittenBytes + fileCount * FILE_OVERHEAD_BYTES;
-        boolean isCovered = coveredBytes >= 0
-                && requiredBytes <= coveredBytes * 5 / 4 + Disk.BLOCK_BYTES * 64
-                && requiredBytes >= coveredBytes / 4;
+        long changeBytes = Math.abs(requiredBytes - coveredBytes);
+        long toleranceBytes = requiredBytes > coveredBytes ? coveredBytes / 4 + MIN_CHANGE_BYTES : coveredBytes / 4 * 3;
+        boolean isCovered = coveredBytes >= 0 && changeBytes <= Math.min(toleranceBytes, halfReserveBytes / 2);
         if (isCovered || isResizing || loop.getNanoTime() - retryNanoTime < 0) {
             return;
         }
         isResizing = true;
         DiskTasks.handleResult(
                 loop,
-                DiskTasks.submitTask(attachedDisk.destageExecutor(), loop, () -> tryResize(requiredBytes)),
+                DiskTasks.submitTask(
+                        attachedDisk.destageExecutor(), loop, () -> tryResize(requiredBytes, unwrittenBytes)),
                 isComplete -> finishResize(isComplete ? requiredBytes : -1),
                 _ -> finishResize(-1));
     }
@@ -76,10 +80,10 @@ final class SpareSpace {
     }
 
     /** Leaves half of the reserve free, for a metadata server on the same file system. Returns false if that limits the space. */
-    private boolean tryResize(long requiredBytes) throws IOException {
+    private boolean tryResize(long requiredBytes, long unwrittenBytes) throws IOException {
         Disk disk = attachedDisk.disk();
-        long halfReserveBytes = DiskReserve.computeReserveBytes(disk.getCapacityBytes()) / 2;
-        long targetBytes = 2 * requiredBytes + Math.min(HEADROOM_BYTES, halfReserveBytes);
+        halfReserveBytes = DiskReserve.computeReserveBytes(disk.getCapacityBytes()) / 2;
+        long targetBytes = Math.min(2 * requiredBytes + HEADROOM_BYTES, unwrittenBytes + halfReserveBytes);
         long deltaBytes = Math.min(
                 targetBytes - disk.resizeSpareSpace(0), Math.max(0, disk.getAvailableBytes() - halfReserveBytes));
         // The directory must stay blank while its disk is unmounted.
