@@ -38,6 +38,9 @@ final class NeighborsCommand extends ReportCommand {
             description = "Pace the writes of each stream, as a feed does. Default: 0s, as fast as possible.")
     Duration writeInterval = Duration.ZERO;
 
+    @Option(names = "--named-feeds", description = "Make each stream a named feed.")
+    boolean areNamedFeeds;
+
     @Option(names = "--duration", paramLabel = "TIME", description = "Default: 20s.")
     Duration duration = Duration.ofSeconds(20);
 
@@ -49,7 +52,7 @@ final class NeighborsCommand extends ReportCommand {
         if (writeSizeBytes < 1 || writeSizeBytes > Math.min(fileSizeBytes, 64 << 20)) {
             throw createUsageError("--write-size must be between 1 byte and --file-size, and at most 64MiB");
         }
-        return new NeighborLoad(fileSizeBytes, writeSizeBytes.intValue(), flushMode, writeInterval)
+        return new NeighborLoad(fileSizeBytes, writeSizeBytes.intValue(), flushMode, writeInterval, areNamedFeeds)
                 .runLoad(loadClientConfig(), clientCount, streamCount, duration);
     }
 }

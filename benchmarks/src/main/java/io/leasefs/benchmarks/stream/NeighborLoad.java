@@ -1,10 +1,17 @@
 package io.leasefs.benchmarks.stream;
 
+import io.leasefs.client.AsyncClient;
+import io.leasefs.client.FeedClient;
+import io.leasefs.client.runtime.Failures;
+import io.leasefs.client.write.AsyncWriter;
+import io.leasefs.protocol.wire.ClaimFeed;
+import io.leasefs.protocol.wire.FeedOwner;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import io.leasefs.benchmarks.measurement.Report;
 import io.leasefs.client.ClientConfig;
 import io.leasefs.client.LeaseFsClient;
-import io.leasefs.client.LeaseFsOutputStream;
-import io.leasefs.protocol.error.LeaseFsException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -51,16 +58,18 @@ public final class NeighborLoad {
     private final byte[] bytes;
     private final FlushMode flushMode;
     private final Duration writeInterval;
+    private final boolean areNamedFeeds;
     private final LongAdder acknowledgedBytes = new LongAdder();
     private final LongAdder fileCount = new LongAdder();
     private final Map<String, Integer> failureCounts = new ConcurrentHashMap<>();
 
     /** A stream writes once per {@code writeInterval}, or as fast as it can if that is zero. */
-    public NeighborLoad(long fileSizeBytes, int writeSizeBytes, FlushMode flushMode, Duration writeInterval) {
+    public NeighborLoad(long fileSizeBytes, int writeSizeBytes, FlushMode flushMode, Duration writeInterval, boolean areNamedFeeds) {
         this.fileSizeBytes = fileSizeBytes;
         this.bytes = new byte[writeSizeBytes];
         this.flushMode = flushMode;
         this.writeInterval = writeInterval;
+        this.areNamedFeeds = areNamedFeeds;
         ThreadLocalRandom.current().nextBytes(bytes);
     }
 
@@ -76,9 +85,9 @@ public final class NeighborLoad {
             }
             clients.getFirst().createDirectory(directory, false);
             for (int index = 0; index < streamCount; index++) {
-                LeaseFsClient client = clients.get(index % clientCount);
-                String pathPrefix = directory + "/" + index + "-";
-                threads.add(Thread.ofVirtual().start(() -> runStream(client, pathPrefix)));
+                AsyncClient client = clients.get(index % clientCount).getAsyncClient();
+                String name = directory + "/" + index;
+                threads.add(Thread.ofVirtual().start(() -> runStream(client, name)));
             }
             Thread.sleep(duration);
             double seconds = duration.toNanos() / 1e9;
@@ -97,19 +106,17 @@ public final class NeighborLoad {
         }
     }
 
-    private void runStream(LeaseFsClient client, String pathPrefix) {
+    private void runStream(AsyncClient client, String name) {
         try {
             Thread.sleep(Duration.ofNanos(ThreadLocalRandom.current().nextLong(writeInterval.toNanos() + 1)));
             for (int fileIndex = 0; !Thread.interrupted(); fileIndex++) {
+                String path = name + "-" + fileIndex;
                 try {
-                    writeFile(client.createFile(pathPrefix + fileIndex));
+                    writeFile((areNamedFeeds ? createFeedFile(client, name, path) : client.createFile(path)).get());
                     fileCount.increment();
-                    client.deletePathPermanently(pathPrefix + fileIndex, false);
-                } catch (IOException e) {
-                    String name = e instanceof LeaseFsException failure
-                            ? failure.getCode().name()
-                            : e.toString();
-                    failureCounts.merge(name, 1, Integer::sum);
+                    client.deletePathPermanently(path, false).get();
+                } catch (ExecutionException e) {
+                    failureCounts.merge(Failures.unwrapError(e.getCause()).getCode().name(), 1, Integer::sum);
                     Thread.sleep(RETRY_DELAY);
                 }
             }
@@ -118,27 +125,34 @@ public final class NeighborLoad {
         }
     }
 
-    private void writeFile(LeaseFsOutputStream output) throws IOException, InterruptedException {
+    private static CompletableFuture<AsyncWriter> createFeedFile(AsyncClient client, String name, String path) {
+        var feeds = new FeedClient(client);
+        FeedOwner owner = FeedOwner.newBuilder().setName(name).setRecorderId(1).build();
+        ClaimFeed claim = ClaimFeed.newBuilder()
+                .setMode(ClaimFeed.Mode.TAKE_OVER)
+                .setRecorderId(owner.getRecorderId())
+                .build();
+        return feeds.claimFeed(name, claim).thenCompose(_ -> feeds.createFile(owner, path));
+    }
+
+    private void writeFile(AsyncWriter writer) throws ExecutionException, InterruptedException {
         long dueNanos = System.nanoTime();
-        long unflushedBytes = 0;
         try {
             for (long offset = 0; offset < fileSizeBytes; offset += bytes.length) {
-                output.write(bytes);
-                switch (flushMode) {
-                    case NONE -> unflushedBytes += bytes.length;
-                    case ASYNC -> output.flushAsync().thenRun(() -> acknowledgedBytes.add(bytes.length));
-                    case SYNC -> {
-                        output.flush();
-                        acknowledgedBytes.add(bytes.length);
+                writer.write(ByteBuffer.wrap(bytes)).get();
+                if (flushMode != FlushMode.NONE) {
+                    CompletableFuture<?> flush = writer.flush().thenRun(() -> acknowledgedBytes.add(bytes.length));
+                    if (flushMode == FlushMode.SYNC) {
+                        flush.get();
                     }
                 }
                 dueNanos += writeInterval.toNanos();
                 Thread.sleep(Duration.ofNanos(dueNanos - System.nanoTime()));
             }
-            output.close();
-            acknowledgedBytes.add(unflushedBytes);
+            long lengthBytes = writer.close().get();
+            acknowledgedBytes.add(flushMode == FlushMode.NONE ? lengthBytes : 0);
         } finally {
-            output.abort();
+            writer.abort();
         }
     }
 }
