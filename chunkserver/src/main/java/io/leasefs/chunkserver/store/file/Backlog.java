@@ -202,9 +202,13 @@ final class Backlog implements Journal.Client {
                         lastAction.run();
                     }))
                     .whenComplete((_, error) -> {
-                        long byteCount = endPosition - startPosition;
-                        boolean isLong = error == null && byteCount >= Destager.getStepBytes(journal) / 2;
-                        journal.recordDestagingStep(byteCount, isLong, step.submitNanos);
+                        if (error == null) {
+                            journal.recordDestagingStep(
+                                    endPosition - startPosition,
+                                    Destager.getStepBytes(journal) / 2,
+                                    replica.getShare().isFeed(),
+                                    step.submitNanos);
+                        }
                         finishStep(step, endPosition, error);
                     });
         });

@@ -49,6 +49,8 @@ final class FeedAdmission {
     private final Map<StreamShare, Activity> activeFeeds = new LinkedHashMap<>();
     private final double[] sampledRates = new double[SAMPLE_COUNT];
     private int sampleCount;
+    private long shortStepBytes;
+    private long shortStepNanos;
     private long lastStepEndNanos;
     private long updateNanos;
     private @Nullable Long lastFeedNanoTime;
@@ -73,14 +75,25 @@ final class FeedAdmission {
                 || (lastFeedNanoTime != null && updateNanos - lastFeedNanoTime < FEED_MEMORY_NANOS);
     }
 
-    /** Records a step of the destager. Only a long one is a sample, because the time of a short one is that of its seeks. */
-    void recordStep(long byteCount, boolean isLong, long submitNanos, long nowNanos) {
+    /**
+     * Records a step of the destager. A short one counts only if it is a feed's, because the seeks of small files say nothing about
+     * the capacity for feeds.
+     *
+     * @param sampleBytes the size of a long step, up to which short ones are summed
+     */
+    void recordStep(long byteCount, long sampleBytes, boolean isFeed, long submitNanos, long nowNanos) {
         long durationNanos = Math.min(nowNanos - submitNanos, nowNanos - lastStepEndNanos);
         lastStepEndNanos = nowNanos;
-        if (isLong) {
-            System.arraycopy(sampledRates, 0, sampledRates, 1, SAMPLE_COUNT - 1);
-            sampledRates[0] = byteCount * 1e9 / Math.max(1, durationNanos);
-            sampleCount = Math.min(sampleCount + 1, SAMPLE_COUNT);
+        if (byteCount >= sampleBytes) {
+            addSample(byteCount, durationNanos);
+        } else if (isFeed) {
+            shortStepBytes += byteCount;
+            shortStepNanos += durationNanos;
+            if (shortStepBytes >= sampleBytes) {
+                addSample(shortStepBytes, shortStepNanos);
+                shortStepBytes = 0;
+                shortStepNanos = 0;
+            }
         }
     }
 
@@ -151,6 +164,12 @@ final class FeedAdmission {
                 .setExcessBytesPerSecond(excessBytesPerSecond)
                 .setOverloadedDiskCount(isOverloaded ? 1 : 0)
                 .build();
+    }
+
+    private void addSample(long byteCount, long durationNanos) {
+        System.arraycopy(sampledRates, 0, sampledRates, 1, SAMPLE_COUNT - 1);
+        sampledRates[0] = byteCount * 1e9 / Math.max(1, durationNanos);
+        sampleCount = Math.min(sampleCount + 1, SAMPLE_COUNT);
     }
 
     /** Takes the upper quartile, because a step may also have waited for a read or a flush. */

@@ -196,8 +196,8 @@ public final class Journal {
     }
 
     /** See {@link FeedAdmission#recordStep}. */
-    public void recordDestagingStep(long byteCount, boolean isLong, long submitNanos) {
-        writer.dataRequests.admission.recordStep(byteCount, isLong, submitNanos, loop.getNanoTime());
+    public void recordDestagingStep(long byteCount, long sampleBytes, boolean isFeed, long submitNanos) {
+        writer.dataRequests.admission.recordStep(byteCount, sampleBytes, isFeed, submitNanos, loop.getNanoTime());
     }
 
     FeedLoad describeFeedLoad() {
