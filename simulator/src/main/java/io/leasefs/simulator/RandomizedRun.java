@@ -11,6 +11,7 @@ import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.simulator.ingest.IngestRun;
 import io.leasefs.simulator.object.ObjectRun;
+import io.leasefs.simulator.share.ShareRun;
 import io.leasefs.testkit.InvariantViolation;
 import io.leasefs.testkit.Scheduler;
 import io.leasefs.testkit.SimulatedNode;
@@ -82,6 +83,17 @@ public final class RandomizedRun {
         return runSimulation(scheduler, run -> {
             try {
                 new ObjectRun(scheduler, run.statistics::countEvent).runFaults();
+            } catch (LeaseFsException error) {
+                throw new InvariantViolation("availability", "a call of the operator failed: " + error.getMessage());
+            }
+        });
+    }
+
+    /** Runs feeds beside competing writers, on disks of a limited rate. */
+    public static Result runShareSimulation(Scheduler scheduler, ShareRun.Load load) {
+        return runSimulation(scheduler, run -> {
+            try {
+                new ShareRun(scheduler, run.statistics::countEvent).runLoad(load);
             } catch (LeaseFsException error) {
                 throw new InvariantViolation("availability", "a call of the operator failed: " + error.getMessage());
             }

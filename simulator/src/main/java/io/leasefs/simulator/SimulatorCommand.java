@@ -1,10 +1,12 @@
 package io.leasefs.simulator;
 
 import ch.qos.logback.classic.Level;
+import io.leasefs.simulator.share.ShareRun;
 import io.leasefs.testkit.Scheduler;
 import java.io.BufferedOutputStream;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
@@ -48,6 +50,9 @@ public final class SimulatorCommand implements Callable<Integer> {
     @Option(names = "--objects", description = "Run S3's edits, a quota and a watcher instead.")
     private boolean runsObjects;
 
+    @Option(names = "--shares", description = "Run feeds beside competing writers instead.")
+    private boolean runsShares;
+
     @Option(names = "--statistics", description = "Print the counts of faults, operations and protocol steps.")
     private boolean printsStatistics;
 
@@ -87,6 +92,9 @@ public final class SimulatorCommand implements Callable<Integer> {
         }
         if (runsIngest) {
             return RandomizedRun.runIngestSimulation(scheduler);
+        }
+        if (runsShares) {
+            return RandomizedRun.runShareSimulation(scheduler, scheduler.drawElement(List.of(ShareRun.Load.values())));
         }
         if (runsScenariosOnly) {
             return RandomizedRun.runScenarioSimulation(scheduler);

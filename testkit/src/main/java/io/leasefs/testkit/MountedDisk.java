@@ -238,6 +238,7 @@ final class MountedDisk implements Disk {
                     file.writeBytes(nextPosition, source, length);
                 }
                 nextPosition += length;
+                disk.chargeWrite(length);
                 disk.addUsedBytes((long) file.getSize() - previousSize);
                 if (source.hasRemaining()) {
                     throw new DiskFullException("disk " + getName() + " has no space for " + path);

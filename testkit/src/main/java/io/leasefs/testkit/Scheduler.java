@@ -22,6 +22,7 @@ public final class Scheduler {
     private final PriorityQueue<Event> events = new PriorityQueue<>();
     private final SplittableRandom random;
     private long nowNanos;
+    private long extensionNanos;
     private long submittedCount;
     private long eventCount;
     private long windowEndNanos;
@@ -78,6 +79,8 @@ public final class Scheduler {
             events.remove();
             nowNanos = event.timeNanos;
             runEvent(event);
+            nowNanos -= extensionNanos;
+            extensionNanos = 0;
         }
         return true;
     }
@@ -111,6 +114,16 @@ public final class Scheduler {
                     currentProcess == null ? "-" : currentProcess.getHost().getName(),
                     String.format(Locale.ROOT, format, arguments)));
         }
+    }
+
+    /** Lets the running event block its own thread: the rest of it sees a later time, while other events keep theirs. */
+    void extendEvent(long nanos) {
+        nowNanos += nanos;
+        extensionNanos += nanos;
+    }
+
+    boolean isEventExtended() {
+        return extensionNanos > 0;
     }
 
     void updateTraceHash(long value) {

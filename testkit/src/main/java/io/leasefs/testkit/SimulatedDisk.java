@@ -52,6 +52,7 @@ public final class SimulatedDisk {
     private long minLatencyNanos = 50_000;
     private long maxLatencyNanos = 2_000_000;
     private long serviceNanos;
+    private double nanosPerWrittenByte;
     private long busyEndNanos;
     private long stallEndNanos;
     private int failingSyncCount;
@@ -111,6 +112,17 @@ public final class SimulatedDisk {
     /** Makes the device serve one task at a time, each in {@code serviceTime}, as a hard disk does. It replaces the latency. */
     public void setServiceTime(Duration serviceTime) {
         serviceNanos = serviceTime.toNanos();
+    }
+
+    /** Makes each write of a task block it, and occupy the device, for the time of a transfer at {@code bytesPerSecond}. */
+    public void setWriteRate(double bytesPerSecond) {
+        nanosPerWrittenByte = 1e9 / bytesPerSecond;
+    }
+
+    void chargeWrite(int byteCount) {
+        if (nanosPerWrittenByte > 0) {
+            scheduler.extendEvent(occupyDevice((long) (byteCount * nanosPerWrittenByte)));
+        }
     }
 
     /** Queues an operation of {@code durationNanos} at the device, and returns the time until it has ended. */

@@ -159,6 +159,11 @@ public final class SimulatedProcess implements Network {
 
         @Override
         public void execute(Runnable task) {
+            if (scheduler.isEventExtended()) {
+                // Tasks that other threads submit meanwhile must not queue behind this one.
+                scheduleTask(0, () -> execute(task));
+                return;
+            }
             int maxDelayNanos = scheduler.getRandom().nextInt(64) == 0 ? 500_000 : 10_000;
             lastTaskTimeNanos = Math.max(
                     lastTaskTimeNanos,

@@ -1,18 +1,18 @@
 package io.leasefs.benchmarks.stream;
 
+import static java.util.Objects.requireNonNull;
+
+import io.leasefs.benchmarks.measurement.Report;
 import io.leasefs.client.AsyncClient;
+import io.leasefs.client.ClientConfig;
 import io.leasefs.client.FeedClient;
+import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.runtime.Failures;
 import io.leasefs.client.write.AsyncWriter;
 import io.leasefs.protocol.wire.ClaimFeed;
 import io.leasefs.protocol.wire.FeedOwner;
-import java.nio.ByteBuffer;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import io.leasefs.benchmarks.measurement.Report;
-import io.leasefs.client.ClientConfig;
-import io.leasefs.client.LeaseFsClient;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +20,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -64,7 +66,12 @@ public final class NeighborLoad {
     private final Map<String, Integer> failureCounts = new ConcurrentHashMap<>();
 
     /** A stream writes once per {@code writeInterval}, or as fast as it can if that is zero. */
-    public NeighborLoad(long fileSizeBytes, int writeSizeBytes, FlushMode flushMode, Duration writeInterval, boolean areNamedFeeds) {
+    public NeighborLoad(
+            long fileSizeBytes,
+            int writeSizeBytes,
+            FlushMode flushMode,
+            Duration writeInterval,
+            boolean areNamedFeeds) {
         this.fileSizeBytes = fileSizeBytes;
         this.bytes = new byte[writeSizeBytes];
         this.flushMode = flushMode;
@@ -116,7 +123,12 @@ public final class NeighborLoad {
                     fileCount.increment();
                     client.deletePathPermanently(path, false).get();
                 } catch (ExecutionException e) {
-                    failureCounts.merge(Failures.unwrapError(e.getCause()).getCode().name(), 1, Integer::sum);
+                    failureCounts.merge(
+                            Failures.unwrapError(requireNonNull(e.getCause()))
+                                    .getCode()
+                                    .name(),
+                            1,
+                            Integer::sum);
                     Thread.sleep(RETRY_DELAY);
                 }
             }

@@ -1,0 +1,93 @@
+package io.leasefs.client.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leasefs.protocol.wire.AllocatePipeline;
+import io.leasefs.protocol.wire.StreamPace.Kind;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PaceMeterTest {
+    private final FeedHistory history = new FeedHistory();
+    private PaceMeter meter = new PaceMeter(history, "", 0);
+    private long nowMillis;
+    private long offset;
+
+    @ParameterizedTest
+    @CsvSource({"37500, 1000, 50", "12500000, 1000, 300", "500000, 40, 20", "5000000, 10000, 100"})
+    void measuresRateOfFeed(int flushBytes, int intervalMillis, int latencyMillis) {
+        writeBlocks(3 + 3000 / intervalMillis, flushBytes, intervalMillis, latencyMillis);
+
+        assertThat(meter.getPace().getKind()).isEqualTo(Kind.FEED);
+        assertThat(meter.getPace().getBytesPerSecond()).isEqualTo(flushBytes * 1000L / intervalMillis);
+    }
+
+    @Test
+    void takesCallerThatWaitsOnlyForItsFlushesForBulk() {
+        writeBlocks(20, 1 << 20, 201, 200);
+
+        assertThat(meter.getPace().getKind()).isEqualTo(Kind.BULK);
+        assertThat(describeLoad().getIsBulk()).isTrue();
+    }
+
+    @Test
+    void givesGreedyNamedFeedNoRateButNeverHasItRefused() {
+        meter = new PaceMeter(history, "/camera", 0);
+
+        writeBlocks(100, 1 << 20, 41, 40);
+
+        assertThat(meter.getPace().getKind()).isEqualTo(Kind.UNMEASURED);
+        assertThat(describeLoad()).isEqualTo(AllocatePipeline.getDefaultInstance());
+    }
+
+    @Test
+    void keepsRateDuringCatchUp() {
+        writeBlocks(5, 100_000, 1000, 20);
+
+        writeBlocks(200, 1 << 20, 21, 20);
+
+        assertThat(meter.getPace().getKind()).isEqualTo(Kind.FEED);
+        assertThat(meter.getPace().getBytesPerSecond()).isEqualTo(100_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "/camera"})
+    void passesAgeToOneNextFile(String feedName) {
+        meter = new PaceMeter(history, feedName, 0);
+        writeBlocks(60, 100_000, 1000, 20);
+
+        meter.endStream(nowMillis * 1_000_000);
+        startFile(feedName);
+
+        assertThat(meter.getPace().getKind()).isEqualTo(Kind.FEED);
+        assertThat(meter.getPace().getAgeMillis()).isEqualTo(60_000);
+        assertThat(describeLoad().getIsNewLoad()).isFalse();
+        startFile("");
+        assertThat(meter.getPace().getKind()).isEqualTo(Kind.UNMEASURED);
+        assertThat(describeLoad().getIsNewLoad()).isTrue();
+    }
+
+    private void startFile(String feedName) {
+        meter = new PaceMeter(history, feedName, 0);
+        offset = 0;
+        writeBlocks(1, 100_000, 1000, 20);
+    }
+
+    private AllocatePipeline describeLoad() {
+        AllocatePipeline.Builder request = AllocatePipeline.newBuilder();
+        meter.describeLoad(request, false, nowMillis * 1_000_000);
+        return request.build();
+    }
+
+    private void writeBlocks(int count, int blockBytes, int intervalMillis, int latencyMillis) {
+        for (int index = 0; index < count; index++) {
+            offset += blockBytes;
+            var state = new WriteBuffer.State(offset, offset, true, false, false);
+            meter.observeStream(state, false, false, nowMillis * 1_000_000);
+            meter.observeStream(state, false, true, (nowMillis + latencyMillis) * 1_000_000);
+            nowMillis += intervalMillis;
+        }
+    }
+}
