@@ -96,6 +96,7 @@ public final class MessageMutator {
             case STRING -> "";
             case INT -> (Object) 0;
             case LONG -> (Object) 0L;
+            case BYTE_STRING -> ByteString.EMPTY;
             default -> throw new IllegalArgumentException("unsupported repeated field " + field.getFullName());
         };
     }
