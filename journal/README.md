@@ -19,6 +19,7 @@ describes the code of its time, and some of the commits that it names are not in
 ## Writing
 
 - [hedged-flush](hedged-flush.md): the hedged flush against a spare member, and what each of the writer's mechanisms gains
+- [flush-tail](flush-tail.md): the trace of a flush, the hedge delay with a journal device, and a roll-over against a busy leader
 - [chunk-switch](chunk-switch.md): the earlier writer, which left a late pipeline for good
 - [roll-over](roll-over.md): flush waits when all feeds start a new file
 - [bulk-writes](bulk-writes.md): the throughput of large writes
