@@ -105,7 +105,7 @@ The other rows have **one run** of `9bf13ced`, which has C, on four cores of a b
 
 - **A paused rack.** One flush had `hedge_delay` 167 and `creation` 35, and the next worst took 76 ms. So that feed had no usable reserve, probably because the previous fault had left one rack in all its chunks: a writer knows its
   members' zones, but not their racks. A new chunk waits 160 ms, which is what keeps a slow network from causing creations.
-- **The return of the leader.** The two worst flushes came in the second after it, in `forwarding`, `server_loop` and `hedge_delay`, while all feeds replaced their reserves on four cores. The period's p99 was 10 ms.
+- **The return of the leader.** The two worst flushes came in the second after it, in `forwarding`, `server_loop` and `hedge_delay`, while all feeds replaced their reserves on four cores. During the 120 s without a leader the worst took 13 ms.
 - **The restart of all servers is the JVM's cold start.** After the last server listened, the worst flush spent about 1.7 s in `creation`, 0.4 s in `leader` and 0.8 s in `forwarding`. A server listens before it reports, and
   its first gRPC connection takes 0.5 s of interpreted code on an otherwise idle core. One start used 5.5 CPU seconds in its first 3.5 s, of which the compilers took 2.9, and twelve servers shared 16 cores.
   Opening that connection while the disks load could save up to 0.5 s, and was not tried.
