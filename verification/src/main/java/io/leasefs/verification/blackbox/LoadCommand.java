@@ -47,7 +47,9 @@ final class LoadCommand extends Subcommand {
     @Nullable
     File gatewayAuthorityFile;
 
-    @Option(names = "--tus-and-s3", description = "Add resumable uploads and S3 reads. Needs --gateway.")
+    @Option(
+            names = "--tus-and-s3",
+            description = "Add resumable uploads, S3 reads and writes, and a watcher. Needs --gateway.")
     boolean hasTusAndS3;
 
     @Option(names = "--mount", paramLabel = "DIRECTORY", description = "Add readers of this mount of the root.")

@@ -22,7 +22,7 @@ final class ProgressCheck {
         var editDeadline = new Deadline(EDIT_TIMEOUT);
         var deadline = new Deadline(ALL_TYPES_TIMEOUT);
         while (Arrays.stream(OperationType.values())
-                .filter(type -> type.getCategory() == Category.NAMESPACE && !type.isNamespaceRead())
+                .filter(type -> type.getCategory() == Category.NAMESPACE && !type.isRead())
                 .noneMatch(type -> history.hasSucceededSince(type, firstId))) {
             editDeadline.waitForNextPoll("no namespace edit has succeeded " + phase);
         }

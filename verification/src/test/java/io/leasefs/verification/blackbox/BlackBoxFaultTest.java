@@ -71,8 +71,10 @@ class BlackBoxFaultTest {
                             + cluster.findGatewayUrl().orElseThrow() + config);
             assertThat(runFaultTest(1, "check --min-successes 0")).contains("NOT_RECOVERED");
             assertThat(runFaultTest(0, "verify --min-successes 0" + config))
-                    .contains("No violation", "hadoop=", "http=", "tus=", "s3=");
-            assertThat(runFaultTest(0, "corrupt --min-successes 0")).containsPattern("LOST_BYTE detected.*=");
+                    .contains("No violation", "hadoop=", "http=", "tus=", "s3=", "watcher=");
+            assertThat(runFaultTest(0, "corrupt --min-successes 0"))
+                    .containsPattern("LOST_BYTE detected.*=")
+                    .containsPattern("SKIPPED_EVENT detected.*=");
 
             try (var client = LeaseFsClient.connect(ClientConfig.load(cluster.getClientConfigFile()))) {
                 client.deletePath(client.listDirectory("/").getFirst().path(), true);

@@ -43,7 +43,11 @@ public enum Corruption {
     /** A file never returns to three replicas. */
     UNREPAIRED_FILE(Kind.NOT_RECOVERED),
     /** A listing has an entry that nobody created. */
-    PHANTOM_ENTRY(Kind.NAMESPACE_NOT_LINEARIZABLE);
+    PHANTOM_ENTRY(Kind.NAMESPACE_NOT_LINEARIZABLE),
+    /** A write of an object is refused, although a later read has its version. */
+    REFUSED_OBJECT(Kind.OBJECT_NOT_LINEARIZABLE),
+    /** A write of an object is acknowledged, and has no event. */
+    SKIPPED_EVENT(Kind.WRONG_EVENTS);
 
     private final Kind expectedKind;
 
@@ -135,6 +139,13 @@ public enum Corruption {
                                 && close.precedes(operation))
                         .findFirst()
                         .map(_ -> replaceResponse(operation, Response.OK));
+            case REFUSED_OBJECT ->
+                findWriteOfVersion(operation, OperationType.GET_OBJECT, scopeHistory)
+                        .map(write -> replaceResponse(write, Response.ofError(Outcome.REJECTED, "ALREADY_EXISTS")));
+            case SKIPPED_EVENT ->
+                findWriteOfVersion(operation, OperationType.OBJECT_EVENT, scopeHistory)
+                        .filter(write -> write.hasOutcome(Outcome.OK))
+                        .map(_ -> replaceResponse(operation, Response.OK));
             case UNREPAIRED_FILE -> failOperation(operation, OperationType.FINAL_REPLICATION);
             case PHANTOM_ENTRY ->
                 Optional.of(operation)
@@ -146,6 +157,16 @@ public enum Corruption {
                                                 Stream.of(new Entry("/phantom", true, Entry.UNREPORTED_ID)))
                                         .toList())));
         };
+    }
+
+    /** Returns the write whose version {@code observation} has, if that is of {@code type}. */
+    private static Optional<Operation> findWriteOfVersion(
+            Operation observation, OperationType type, List<Operation> scopeHistory) {
+        return scopeHistory.stream()
+                .filter(write -> observation.hasType(type)
+                        && write.hasType(OperationType.PUT_OBJECT)
+                        && write.request().writerId() == observation.response().length())
+                .findFirst();
     }
 
     private static Optional<Operation> failOperation(Operation operation, OperationType type) {

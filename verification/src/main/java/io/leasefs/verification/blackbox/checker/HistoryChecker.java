@@ -27,8 +27,11 @@ public final class HistoryChecker {
         List<Violation> violations = new ArrayList<>();
         Optional<Operation> backup = findBackup(history);
         groupByScope(history, Category.NAMESPACE).forEach((scope, operations) -> {
-            new NamespaceChecker(backup.map(value -> RestoreChecker.moveFinalTreeToBackup(operations, value))
-                            .orElse(operations))
+            new LinearizabilityChecker(
+                            backup.map(value -> RestoreChecker.moveFinalTreeToBackup(operations, value))
+                                    .orElse(operations),
+                            NamespaceState.EMPTY,
+                            Kind.NAMESPACE_NOT_LINEARIZABLE)
                     .findViolation(scope)
                     .ifPresent(violations::add);
             if (countOperations(operations, OperationType.FINAL_TREE, Outcome.OK) == 0) {
@@ -40,6 +43,9 @@ public final class HistoryChecker {
                         backup.isPresent()
                                 ? new RestoreChecker(scope, operations, backup.get()).findViolations()
                                 : new FileChecker(scope, operations).findViolations()));
+        groupByScope(history, Category.OBJECT)
+                .forEach((scope, operations) ->
+                        ObjectChecker.findViolation(scope, operations).ifPresent(violations::add));
         checkFileIds(history, violations);
         history.stream()
                 .filter(operation -> operation.hasType(OperationType.UNCHECKED_EXCEPTION))

@@ -19,16 +19,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An inode's id is unbound until a response first shows it, and every later response must agree.
  */
-record NamespaceState(Map<String, Inode> inodes) {
+record NamespaceState(Map<String, Inode> inodes) implements SequentialState {
     private static final long UNBOUND_ID = 0;
     private static final Inode NEW_DIRECTORY = new Inode(true, UNBOUND_ID);
     static final NamespaceState EMPTY = new NamespaceState(Map.of("", NEW_DIRECTORY));
 
     record Inode(boolean directory, long id) {}
 
-    /** Returns the state after {@code operation}, or null if its response is impossible in this state. */
-    @Nullable
-    NamespaceState applyOperation(Operation operation) {
+    @Override
+    public @Nullable NamespaceState applyOperation(Operation operation) {
         Request request = operation.request();
         Set<ErrorCode> errors = findErrors(request);
         if (operation.hasOutcome(Outcome.REJECTED)) {

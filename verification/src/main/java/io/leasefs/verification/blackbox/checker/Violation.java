@@ -8,6 +8,8 @@ public record Violation(Kind kind, String scope, String message, List<Operation>
     /** The property that does not hold. */
     public enum Kind {
         NAMESPACE_NOT_LINEARIZABLE,
+        OBJECT_NOT_LINEARIZABLE,
+        WRONG_EVENTS,
         SEARCH_LIMIT_EXCEEDED,
         FILE_ID_REUSED,
         FILE_LOST,

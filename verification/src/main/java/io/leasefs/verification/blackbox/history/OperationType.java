@@ -43,6 +43,19 @@ public enum OperationType {
     FINAL_REPLICATION(Category.FILE),
     /** After the faults: lists a namespace scope recursively. */
     FINAL_TREE(Category.NAMESPACE),
+    /** PutObject, or the completion of a multipart upload. */
+    PUT_OBJECT(Category.OBJECT),
+    DELETE_OBJECT(Category.OBJECT),
+    /** The response's length is the {@link ObjectVersion}, as in the next two types. */
+    GET_OBJECT(Category.OBJECT),
+    /** A watcher received a change of the object. */
+    OBJECT_EVENT(Category.OBJECT),
+    /** After the faults: reads the object with the Java client. */
+    FINAL_OBJECT(Category.OBJECT),
+    /** The watcher of the objects in the scope has started. The path is its cursor, as in OBJECT_EVENT. */
+    WATCH(Category.FAULT),
+    /** After the faults: the watcher reads all remaining events. */
+    FINAL_EVENTS(Category.FAULT),
     /** The backup that the run restores at its end. */
     BACKUP(Category.FAULT),
     /** After the salvage: reads the file at its path. It takes the place of FINAL_READ. */
@@ -58,6 +71,7 @@ public enum OperationType {
     public enum Category {
         NAMESPACE,
         FILE,
+        OBJECT,
         FAULT
     }
 
@@ -80,12 +94,14 @@ public enum OperationType {
                     RESTORE,
                     FORBIDDEN_CALL,
                     OUTAGE_READ,
+                    WATCH,
+                    FINAL_EVENTS,
                     BACKUP,
                     RESTORED_READ,
                     SALVAGED_READ,
                     UNCHECKED_EXCEPTION,
                     FAULT -> true;
-            default -> false;
+            default -> category == Category.OBJECT;
         };
     }
 
@@ -97,7 +113,8 @@ public enum OperationType {
         return this == RESTORED_READ || this == SALVAGED_READ;
     }
 
-    public boolean isNamespaceRead() {
-        return this == STAT || this == LIST || this == FINAL_TREE;
+    /** Returns whether this type only reads a tree or an object. */
+    public boolean isRead() {
+        return this == STAT || this == LIST || this == FINAL_TREE || this == GET_OBJECT || this == FINAL_OBJECT;
     }
 }

@@ -6,8 +6,9 @@ package io.leasefs.verification.blackbox.history;
  * @param scope the absolute path of an independently checked object: a directory tree, or one file
  * @param path for a namespace operation, the suffix below {@code scope}, such as {@code /a/b}
  * @param targetPath the suffix of a rename's target
- * @param writerId identifies one attempt to open a file for writing, and the bytes that it writes
- * @param offset the flush point of a flush or close
+ * @param writerId identifies one attempt to open a file for writing, and the bytes that it writes. For an object, the
+ *     {@link ObjectVersion} after the operation
+ * @param offset the flush point of a flush or close. For an object, the version that the operation expects
  */
 public record Request(OperationType type, String scope, String path, String targetPath, long writerId, long offset) {
     public static Request forScope(OperationType type, String scope) {

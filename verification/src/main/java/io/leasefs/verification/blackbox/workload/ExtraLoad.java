@@ -6,7 +6,7 @@ import java.util.Optional;
 /**
  * The parts of the load beyond the Java clients' own.
  *
- * @param hasTusAndS3 whether the gateway also gets resumable uploads and S3 reads
+ * @param hasTusAndS3 whether the gateway also gets resumable uploads and S3 requests
  * @param mountDirectory where the whole namespace is mounted
  * @param hasTokensAndTrash whether tokens are created and revoked, and files deleted and restored
  */

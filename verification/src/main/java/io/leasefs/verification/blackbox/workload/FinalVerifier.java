@@ -11,6 +11,7 @@ import io.leasefs.client.write.AsyncWriter;
 import io.leasefs.protocol.error.NotFoundException;
 import io.leasefs.verification.blackbox.checker.HistoryChecker;
 import io.leasefs.verification.blackbox.history.History;
+import io.leasefs.verification.blackbox.history.ObjectVersion;
 import io.leasefs.verification.blackbox.history.Operation;
 import io.leasefs.verification.blackbox.history.OperationType;
 import io.leasefs.verification.blackbox.history.OperationType.Category;
@@ -66,6 +67,10 @@ public final class FinalVerifier {
                     .forEach(verifier::verifyFile);
             listScopes(operations, operation -> operation.request().type().getCategory() == Category.NAMESPACE)
                     .forEach(verifier::verifyTree);
+            listScopes(operations, operation -> operation.request().type().getCategory() == Category.OBJECT)
+                    .forEach(verifier::verifyObject);
+            ObjectWatcher.resumeWatcher(verifier.client, verifier.recorder, operations)
+                    .ifPresent(verifier::readRemainingEvents);
             if (verifier.isRestored) {
                 verifier.readSalvagedFiles(operations);
             }
@@ -117,6 +122,27 @@ public final class FinalVerifier {
         }
         recordWithRetries(OperationType.FINAL_REPLICATION, path, () -> {
             listRecoveredEntries(path);
+            return Response.OK;
+        });
+    }
+
+    private void verifyObject(String path) {
+        ReaderWorker reader = new ReaderWorker(client, recorder, new Random(1));
+        recordWithRetries(
+                OperationType.FINAL_OBJECT,
+                path,
+                () -> listEntriesIfPresent(path).isEmpty()
+                        ? Response.ofLength(ObjectVersion.ABSENT, false)
+                        : ObjectWorker.decodeObject(path, reader.readBytes(path)));
+    }
+
+    private void readRemainingEvents(ObjectWatcher watcher) {
+        recordWithRetries(OperationType.FINAL_EVENTS, watcher.getDirectory(), () -> {
+            String markerPath = watcher.createEndMarker();
+            while (watcher.recordChanges().stream()
+                    .noneMatch(change -> change.event().getPath().equals(markerPath))) {
+                deadline.waitForNextPoll("the change feed has no event of " + markerPath);
+            }
             return Response.OK;
         });
     }

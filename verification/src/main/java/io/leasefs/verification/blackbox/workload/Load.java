@@ -21,6 +21,7 @@ public final class Load implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Load.class);
     private static final int HADOOP_READER_COUNT = 3;
     private static final int MOUNT_READER_COUNT = 2;
+    private static final int OBJECT_WORKER_COUNT = 4;
     private static final int OUTAGE_READER_COUNT = 16;
     private static final int MAX_STEP_DELAY_MILLIS = 30;
     private static final int MAX_EXTRA_DELAY_MILLIS = 150;
@@ -130,6 +131,7 @@ public final class Load implements AutoCloseable {
                     new OperationRecorder(history, "s3"),
                     S3Client.READ_TYPES,
                     new S3Client(gateway, client, createRandom())::sendRequest);
+            startObjectWorkers(client, gateway);
         });
         extraLoad.mountDirectory().map(MountClient::new).ifPresent(mount -> {
             for (int index = 0; index < MOUNT_READER_COUNT; index++) {
@@ -149,6 +151,24 @@ public final class Load implements AutoCloseable {
                             targets,
                             createRandom())::runRevocation,
                     MAX_RARE_STEP_DELAY_MILLIS);
+        }
+    }
+
+    private void startObjectWorkers(AsyncClient client, GatewayClient gateway) {
+        var watcher =
+                new ObjectWatcher(client, new OperationRecorder(history, "watcher"), targets.getObjectDirectory(), "");
+        startWorker(watcher::recordChanges, MAX_EXTRA_DELAY_MILLIS);
+        var objects = new SharedObjects(targets.getObjectDirectory());
+        var recorder = new OperationRecorder(history, "s3");
+        for (int index = 0; index < OBJECT_WORKER_COUNT; index++) {
+            var worker =
+                    new ObjectWorker(new S3Client(gateway, client, createRandom()), recorder, objects, createRandom());
+            Step step = () -> {
+                if (watcher.hasStarted()) {
+                    worker.runOperation();
+                }
+            };
+            startWorker(step, MAX_EXTRA_DELAY_MILLIS);
         }
     }
 

@@ -1,11 +1,11 @@
 package io.leasefs.verification.blackbox.workload;
 
-import static io.leasefs.verification.blackbox.workload.ClientProcess.waitForResult;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import io.leasefs.client.AsyncClient;
+import io.leasefs.client.ObjectClient;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.S3Credentials;
 import io.leasefs.verification.blackbox.history.OperationType;
@@ -21,12 +21,13 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the load's files with GetObject, HeadObject and ListObjectsV2. Confined to one worker. */
+/** Signs S3 requests, and reads the load's files with GetObject, HeadObject and ListObjectsV2. Confined to one worker. */
 final class S3Client {
     static final List<OperationType> READ_TYPES = List.of(OperationType.STAT_LENGTH, OperationType.READ);
     private static final DateTimeFormatter TIME_FORMAT =
@@ -74,13 +75,23 @@ final class S3Client {
         return Long.parseLong(matcher.group(1));
     }
 
-    /** A clock jump invalidates a signature, so status 403 says nothing about the token. */
-    private HttpResponse<byte[]> fetchResponse(String method, String path, String canonicalQuery) throws IOException {
+    /** Returns the response, whatever its status. The {@code headers} are not signed. */
+    HttpResponse<byte[]> exchangeRequest(
+            String method, String path, String canonicalQuery, Map<String, String> headers, byte[] body)
+            throws IOException {
         if (credentials == null) {
-            credentials = waitForResult(client.getS3Credentials());
+            credentials = new ObjectClient(client).getWriteCredentials();
         }
         URI url = gateway.resolveUrl(path + (canonicalQuery.isEmpty() ? "" : "?" + canonicalQuery));
-        HttpResponse<byte[]> response = gateway.exchangeRequest(signRequest(credentials, method, url));
+        HttpRequest.Builder request =
+                signRequest(credentials, method, url).method(method, BodyPublishers.ofByteArray(body));
+        headers.forEach(request::header);
+        return gateway.exchangeRequest(request);
+    }
+
+    /** A clock jump invalidates a signature, so status 403 says nothing about the token. */
+    private HttpResponse<byte[]> fetchResponse(String method, String path, String canonicalQuery) throws IOException {
+        HttpResponse<byte[]> response = exchangeRequest(method, path, canonicalQuery, Map.of(), new byte[0]);
         return switch (response.statusCode()) {
             case 200 -> response;
             case 404 -> throw new RejectedException(ErrorCode.NOT_FOUND);
@@ -111,7 +122,6 @@ final class S3Client {
                 .formatted(time, scope, Hashing.sha256().hashString(canonicalRequest, UTF_8));
         String signature = HexFormat.of().formatHex(computeHmac(key, signedText));
         return HttpRequest.newBuilder(url)
-                .method(method, BodyPublishers.noBody())
                 .header("x-amz-content-sha256", PAYLOAD_HASH)
                 .header("x-amz-date", time)
                 .header(

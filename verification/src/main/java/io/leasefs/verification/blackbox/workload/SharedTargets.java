@@ -27,6 +27,10 @@ final class SharedTargets {
         this.activeFileCount = activeFileCount;
     }
 
+    String getObjectDirectory() {
+        return rootDirectory + "/objects";
+    }
+
     synchronized String getCurrentTree() {
         return rootDirectory + "/tree-" + treeIndex;
     }

@@ -172,7 +172,7 @@ class NamespaceCheckerTest {
     }
 
     private void assertLinearizable(boolean expected) {
-        assertThat(new NamespaceChecker(history)
+        assertThat(new LinearizabilityChecker(history, NamespaceState.EMPTY, Kind.NAMESPACE_NOT_LINEARIZABLE)
                         .findViolation("/tree")
                         .map(Violation::kind)
                         .orElse(null))

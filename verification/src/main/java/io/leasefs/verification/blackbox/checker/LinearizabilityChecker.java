@@ -14,22 +14,27 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Decides whether the operations on one directory tree are linearizable, by a depth-first search over pairs of
+ * Decides whether the operations on one scope are linearizable, by a depth-first search over pairs of
  * (linearized operations, state) that visits each pair once. An edit with an unknown outcome may be linearized at
  * any time after its invocation, or never. The cost is exponential in the number of concurrent and unknown edits,
- * which the workload bounds per tree.
+ * which the workload bounds per scope.
  */
-final class NamespaceChecker {
+final class LinearizabilityChecker {
     private static final int MAX_CONFIGURATION_COUNT = 2_000_000;
 
-    private record Configuration(BitSet linearized, NamespaceState state) {}
+    private record Configuration(BitSet linearized, SequentialState state) {}
 
     /** The determinate operations in invocation order, followed by the unknown edits. */
     private final List<Operation> operations = new ArrayList<>();
 
     private final int determinateCount;
+    private final SequentialState initialState;
+    private final Kind kind;
 
-    NamespaceChecker(List<Operation> history) {
+    /** Reports a violation of {@code kind} if no order of {@code history} is valid from {@code initialState}. */
+    LinearizabilityChecker(List<Operation> history, SequentialState initialState, Kind kind) {
+        this.initialState = initialState;
+        this.kind = kind;
         history.stream()
                 .filter(operation -> !operation.hasOutcome(Outcome.UNKNOWN) && !operation.hasOutcome(Outcome.NO_EFFECT))
                 .sorted(Comparator.comparingLong(Operation::invokeNanos))
@@ -37,12 +42,12 @@ final class NamespaceChecker {
         determinateCount = operations.size();
         history.stream()
                 .filter(operation -> operation.hasOutcome(Outcome.UNKNOWN))
-                .filter(operation -> !operation.request().type().isNamespaceRead())
+                .filter(operation -> !operation.request().type().isRead())
                 .forEach(operations::add);
     }
 
     Optional<Violation> findViolation(String scope) {
-        Configuration deepest = new Configuration(new BitSet(), NamespaceState.EMPTY);
+        Configuration deepest = new Configuration(new BitSet(), initialState);
         Set<Configuration> visited = new HashSet<>();
         Deque<Configuration> stack = new ArrayDeque<>(List.of(deepest));
         while (!stack.isEmpty()) {
@@ -60,7 +65,7 @@ final class NamespaceChecker {
             // Pushed in reverse, so that determinate operations are tried first.
             for (int index : findCandidates(current).reversed()) {
                 Operation operation = operations.get(index);
-                NamespaceState state = current.state().applyOperation(operation);
+                SequentialState state = current.state().applyOperation(operation);
                 if (state == null || (index >= determinateCount && state.equals(current.state()))) {
                     continue;
                 }
@@ -72,9 +77,8 @@ final class NamespaceChecker {
                 }
             }
         }
-        String message = "no valid order exists; the longest one ends in the state "
-                + deepest.state().inodes();
-        return Optional.of(createViolation(Kind.NAMESPACE_NOT_LINEARIZABLE, scope, message, deepest));
+        String message = "no valid order exists; the longest one ends in the state " + deepest.state();
+        return Optional.of(createViolation(kind, scope, message, deepest));
     }
 
     private int countLinearized(Configuration configuration) {
@@ -100,9 +104,9 @@ final class NamespaceChecker {
         return candidates;
     }
 
-    private Violation createViolation(Kind kind, String scope, String message, Configuration deepest) {
+    private Violation createViolation(Kind violationKind, String scope, String message, Configuration deepest) {
         return new Violation(
-                kind,
+                violationKind,
                 scope,
                 message,
                 findCandidates(deepest).stream().map(operations::get).toList());
