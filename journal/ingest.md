@@ -42,8 +42,11 @@ The same run then had no false detection on saturated cores. `setsid` for the ch
 - MPEG-TS takes G.711 and MJPEG as private data with only a warning. The server reads the codecs from the log before it accepts any output. Matroska for all would have lost HLS.
 - The concat demuxer does not declare discontinuous timestamps. After an encoder's restart within a UDP stream, 705 frames were stored 11 µs apart. An independent, model-run test found that. An overlapping
   connection now replaces such a child. The first fix missed a stream older than 60 s, whose restart the inner demuxer takes for a wrap; its test passed, but only after 2 min. The `setts` filter could rebase each stream, but not keep audio and video together.
-- A test failed at times with "a file that does not play". Cuts at every frame and connections at 40 phases did not reproduce it. The message came from the test decoder's own muxer:
-  about 4 s into an RTSP session, when the first sender report is due, the video's timestamps step back by one or two frames. Every frame decodes.
+- A test failed at times with "a file that does not play", when the video's timestamps stepped back at a sender report of RTSP. ffmpeg has no option to ignore those reports. The step did not recur in 2 min with a publisher that
+  was stopped 80% of the time, except once by 7 ms in the audio, and the test is strict again.
+- The first frame of an RTSP connection has no presentation time. If it was a key frame of video with B-frames, the muxer failed, in 7 of 40 connections. A planned stop took that for a camera that accepts one connection, and
+  lost 38 frames. Dropping that group of pictures left 0 of 40. The `setts` filter could have kept it, but would delay every frame until the next one.
+- A Matroska cluster stayed in the child for up to 1 s, and was lost with it. The limit is 100 ms now.
 
 ## What the simulator and the independent test found
 
@@ -60,5 +63,24 @@ With 60 cameras at 4 Mbit/s on one server: 0.76% of a core per camera in the JVM
 beyond the timeout. The cause of the slow flushes was not traced beyond the saturated cores.
 100,000 definitions were imported in 27 s and listed in 6 s on two cores. The leader's live heap was then 70 MB, and its idle loop took 0.1% of a core.
 
-A profile of `record` on 253 MB of MPEG-TS has no single cause for its CPU, which is 9 to 10 s: `Multiplex` has 39% of the samples, spread over boxed keys, iterators and buffer slices per packet,
-the search for a new stream's signature 18%, and the spool's appends 9%. A larger young generation, earlier compilation and C2 each changed the total by at most 20%, which is within the noise here. It was not optimized.
+On an idle machine of 32 cores, with HTTP sources and the cluster in tmpfs, one run each:
+
+| cameras | event | result |
+|---|---|---|
+| 30; 300 on three servers, 4 Mbit/s | kill | 3.6 s; 4.1 s lost, where 6 s are allowed. An overloaded machine had lost 9.3 s |
+| 500 on two, 1 Mbit/s | pause | 4.5 s lost, although one server started 250 children at once |
+| 100 with two receivers | pause | none lost |
+| 500 on one, 1 Mbit/s | none | none lost; 21.7 MB and 0.78% per camera |
+| 500 on one, 4 Mbit/s | none | **failed twice.** The server spooled 200 MB/s and uploaded about 60, with 3 cores busy and the chunk servers half idle. The cause was not found |
+
+With these sources a child took 16 to 34 MB, and with RTSP 12. So 300 cameras at 4 Mbit/s took 41 MB each, at 1.3% of a core.
+
+Scanning MPEG-TS was 57% of the CPU of `record`. The best of 30 scans of 4 Mbit/s video, in ns per byte of thread CPU time on a busy machine:
+
+| | first compiler, as in `record` | both, as in an ingest server |
+|---|---|---|
+| before | 8.3 to 8.6 | 3.0 to 4.0 |
+| the signature search tests eight offsets per step | 6.4 | 2.4 |
+| that, and a short path for a packet that only extends a frame | 4.8 | 1.7 |
+
+That is 0.24% and 0.09% of a core per camera, so the rest of the scan is no longer the largest cost of an ingest server.

@@ -308,6 +308,21 @@ class FootageTest {
     }
 
     @Test
+    @ExpectedFailure("the order of the file ids is taken for the order of recording")
+    void ordersFileThatWasOpenedAheadOfBackwardClockStep() throws Exception {
+        Source source = feed.encodeSource(Format.TS, 6, " -bf 0");
+        Upload next = feed.startUpload(feed.remuxSource(source, 4));
+        Upload first = feed.startUpload(source);
+        first.writeSeconds(0, 3, 0);
+        first.writeSeconds(3, 4, -10);
+        first.writer.closeAtEnd();
+        next.writeSeconds(0, 2, -9);
+        next.writer.closeAtEnd();
+
+        assertThat(decodeClip(-20, 20)).isEqualTo(source.frames());
+    }
+
+    @Test
     void endsWithCopyThatHasMoreFramesOfSameTime() throws Exception {
         Source source = feed.encodeSource(Format.TS, 4, " -an -bf 0");
         Upload primary = feed.startUpload(source);
