@@ -81,7 +81,7 @@ public final class WriterGroup {
     /** Applies a create or append edit, and returns the writer of the lease that it grants. */
     public CompletableFuture<AsyncWriter> openWriter(Token token, String path, EditRequest.Builder edit) {
         writerCount.incrementAndGet();
-        String feedName = edit.getCreate().getFeedOwner().getName();
+        String feedName = FeedHistory.findFeedName(edit.getCreate());
         var result = new CompletableFuture<AsyncWriter>();
         MetadataRequest.Builder request = MetadataRequest.newBuilder().setEdit(edit);
         PreferredPipelines pipelines = takeReleasedPipelines(request);

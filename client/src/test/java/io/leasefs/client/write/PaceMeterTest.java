@@ -3,6 +3,7 @@ package io.leasefs.client.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.protocol.wire.AllocatePipeline;
+import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.StreamPace.Kind;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,6 +68,23 @@ class PaceMeterTest {
         startFile("");
         assertThat(meter.getPace().getKind()).isEqualTo(Kind.UNMEASURED);
         assertThat(describeLoad().getIsNewLoad()).isTrue();
+    }
+
+    @Test
+    void neverHasFileOfNamedFeedOrLiveUploadRefused() {
+        assertThat(isRefusable(CreateFile.newBuilder().setIsInNamedFeed(true))).isFalse();
+        assertThat(isRefusable(CreateFile.newBuilder().setJobId(1))).isFalse();
+        assertThat(isRefusable(CreateFile.newBuilder().setPublishOnClose(true).setReplaceManifest(true)))
+                .isFalse();
+        assertThat(isRefusable(CreateFile.newBuilder().setPublishOnClose(true).setJobId(1)))
+                .isTrue();
+        assertThat(isRefusable(CreateFile.newBuilder())).isTrue();
+    }
+
+    private boolean isRefusable(CreateFile.Builder request) {
+        meter = new PaceMeter(history, FeedHistory.findFeedName(request.build()), 0);
+        meter.observeStream(new WriteBuffer.State(1000, 1000, false, false, true), false, false, 0);
+        return describeLoad().getIsNewLoad() || describeLoad().getIsBulk();
     }
 
     private void startFile(String feedName) {
