@@ -65,6 +65,10 @@ public final class BurstBenchmark {
     private final Duration idleTime;
     private int recoveredLeaseCount;
     private int crashCount;
+private boolean isBuildingStopped;
+
+/** A leader that was elected without a building deletes nothing until its return. */
+private boolean isViewIncomplete;
 
     private BurstBenchmark(
             ScaleCluster cluster, EmulatedIngestServers feeds, BackgroundEdits edits, Duration idleTime) {
@@ -118,7 +122,7 @@ public final class BurstBenchmark {
                             cluster, locations, leader, fault == LeaderFault.PAUSE_LEADER, ++recoveredLeaseCount)
                     .waitForService();
         }
-        cluster.waitForFeeds(feeds);
+        isViewIncomplete = isBuildingStopped && (isViewIncomplete || fault != null); cluster.waitForFeeds(feeds, !isViewIncomplete);
         var result = new BurstReport.Event(
                 name,
                 ScaleCluster.getSeconds(duration),
@@ -131,7 +135,7 @@ public final class BurstBenchmark {
                 cluster.auditor.getTermCount() - termCount);
         if (fault != null) {
             cluster.restoreNode(leader, fault == LeaderFault.PAUSE_LEADER);
-            cluster.waitForHotFollowers();
+            if (!isBuildingStopped) { cluster.waitForHotFollowers(); }
         }
         return result;
     }
@@ -144,9 +148,9 @@ public final class BurstBenchmark {
             case INGEST_CRASH -> feeds.crashServer(crashCount++);
             case BUILDING_LOSS -> {
                 cluster.chunkServers.stopServers(0, buildingSize);
-                feeds.checkPipelines();
+                isBuildingStopped = true; feeds.checkPipelines();
             }
-            case BUILDING_RETURN -> cluster.chunkServers.startServers(0, buildingSize);
+            case BUILDING_RETURN -> { cluster.chunkServers.startServers(0, buildingSize); isBuildingStopped = false; }
         }
     }
 

@@ -142,7 +142,10 @@ final class ScaleCluster implements Closeable {
     }
 
     /** Waits until the feeds have taken all steps of their last event, and no more replicas await a seal or a delete than under their steady load. */
-    void waitForFeeds(EmulatedIngestServers feeds) throws IOException {
+    void waitForFeeds(EmulatedIngestServers feeds) throws IOException { waitForFeeds(feeds, true); }
+
+/** Like {@link #waitForFeeds(EmulatedIngestServers)}, but ignores the replicas unless {@code awaitsDeletes}. */
+void waitForFeeds(EmulatedIngestServers feeds, boolean awaitsDeletes) throws IOException {
         var timeSinceMessage = Stopwatch.createStarted();
         waitUntil(
                 () -> {
@@ -152,7 +155,7 @@ final class ScaleCluster implements Closeable {
                         printProgress("%s; %d obsolete replicas"
                                 .formatted(feeds.getProgress().describeProgress(), obsoleteCount));
                     }
-                    return feeds.getProgress().isComplete() && obsoleteCount <= feedCount / 20;
+                    return feeds.getProgress().isComplete() && (!awaitsDeletes || obsoleteCount <= feedCount / 20);
                 },
                 "feeds have not finished their steps, or replicas of sealed chunks are neither sealed nor deleted");
     }

@@ -30,9 +30,11 @@ public final class EditBatcher {
     private static final int MAX_UNPACED_ENTRIES = 2;
 
     private static final long ENTRY_INTERVAL_NANOS = 1_000_000;
+private static final int BACKLOG_BYTES = 32 << 10;
+private static final int LONG_QUEUE_BYTES = 768 << 10;
 
-    /** The entries in flight are applied before any later edit, so they hold only about 3,000 edits. */
-    private static final int MAX_ENTRY_BYTES = 32 << 10;
+    /** The entries in flight hold about 12,000 edits: enough for 80,000 per second beside slow syncs. All precede any later edit. */
+    private static final int MAX_ENTRY_BYTES = 128 << 10;
 
     /** Beyond it, each session may queue one edit, up to twice this size. */
     private static final int MAX_QUEUED_BYTES = 16 << 20;
@@ -110,14 +112,14 @@ public final class EditBatcher {
         scheduleAppend();
     }
 
-    /** Returns whether more edits wait than the next entry can take. */
+    /** Returns whether hundreds of edits wait for an entry. */
     public boolean hasBacklog() {
-        return queuedBytes > MAX_ENTRY_BYTES;
+        return queuedBytes > BACKLOG_BYTES;
     }
 
-    /** Returns whether the waiting edits can replace all entries in flight twice, so that further ones add no throughput. */
+    /** Returns whether so many edits wait that further ones add no throughput. */
     public boolean isQueueLong() {
-        return queuedBytes > 2 * MAX_ENTRIES_IN_FLIGHT * MAX_ENTRY_BYTES;
+        return queuedBytes > LONG_QUEUE_BYTES;
     }
 
     /** Returns whether an attempt of {@code request} is queued or in flight. It searches all waiting edits. */

@@ -144,12 +144,12 @@ class BenchmarkCommandTest {
     @Test
     void emulatedFeedsKeepTheirLeasesThroughBurstsAndFailover() throws Exception {
         startCommand(
-                "bench bursts --chunks 1000 --chunk-servers 30 --leases 200 --sessions 4 --duration 1s --json --events ingest-crash,roll-over+pause-leader,building-loss");
+                "bench bursts --chunks 1000 --chunk-servers 30 --leases 200 --sessions 4 --duration 1s --json --events ingest-crash,roll-over+pause-leader,building-loss+kill-leader");
 
         JsonNode report = new ObjectMapper().readTree(waitForOutput(0).getLast());
         assertThat(report.at("/open_replica_count").asInt()).isGreaterThanOrEqualTo(9 * 200);
         assertThat(report.at("/events").findValuesAsText("name"))
-                .containsExactly("ingest-crash", "roll-over+pause-leader", "building-loss");
+                .containsExactly("ingest-crash", "roll-over+pause-leader", "building-loss+kill-leader");
         assertThat(report.at("/events/1/election_count").asInt()).isPositive();
         assertThat(report.at("/events").findValues("max_seconds")).hasSize(8);
     }
