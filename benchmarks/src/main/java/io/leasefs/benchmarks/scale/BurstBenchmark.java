@@ -65,10 +65,10 @@ public final class BurstBenchmark {
     private final Duration idleTime;
     private int recoveredLeaseCount;
     private int crashCount;
-private boolean isBuildingStopped;
+    private boolean isBuildingStopped;
 
-/** A leader that was elected without a building deletes nothing until its return. */
-private boolean isViewIncomplete;
+    /** A leader that was elected without a building deletes nothing until its return. */
+    private boolean isViewIncomplete;
 
     private BurstBenchmark(
             ScaleCluster cluster, EmulatedIngestServers feeds, BackgroundEdits edits, Duration idleTime) {
@@ -122,7 +122,8 @@ private boolean isViewIncomplete;
                             cluster, locations, leader, fault == LeaderFault.PAUSE_LEADER, ++recoveredLeaseCount)
                     .waitForService();
         }
-        isViewIncomplete = isBuildingStopped && (isViewIncomplete || fault != null); cluster.waitForFeeds(feeds, !isViewIncomplete);
+        isViewIncomplete = isBuildingStopped && (isViewIncomplete || fault != null);
+        cluster.waitForFeeds(feeds, !isViewIncomplete);
         var result = new BurstReport.Event(
                 name,
                 ScaleCluster.getSeconds(duration),
@@ -135,7 +136,9 @@ private boolean isViewIncomplete;
                 cluster.auditor.getTermCount() - termCount);
         if (fault != null) {
             cluster.restoreNode(leader, fault == LeaderFault.PAUSE_LEADER);
-            if (!isBuildingStopped) { cluster.waitForHotFollowers(); }
+            if (!isBuildingStopped) {
+                cluster.waitForHotFollowers();
+            }
         }
         return result;
     }
@@ -148,9 +151,13 @@ private boolean isViewIncomplete;
             case INGEST_CRASH -> feeds.crashServer(crashCount++);
             case BUILDING_LOSS -> {
                 cluster.chunkServers.stopServers(0, buildingSize);
-                isBuildingStopped = true; feeds.checkPipelines();
+                isBuildingStopped = true;
+                feeds.checkPipelines();
             }
-            case BUILDING_RETURN -> { cluster.chunkServers.startServers(0, buildingSize); isBuildingStopped = false; }
+            case BUILDING_RETURN -> {
+                cluster.chunkServers.startServers(0, buildingSize);
+                isBuildingStopped = false;
+            }
         }
     }
 

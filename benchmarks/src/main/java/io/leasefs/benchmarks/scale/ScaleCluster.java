@@ -142,10 +142,12 @@ final class ScaleCluster implements Closeable {
     }
 
     /** Waits until the feeds have taken all steps of their last event, and no more replicas await a seal or a delete than under their steady load. */
-    void waitForFeeds(EmulatedIngestServers feeds) throws IOException { waitForFeeds(feeds, true); }
+    void waitForFeeds(EmulatedIngestServers feeds) throws IOException {
+        waitForFeeds(feeds, true);
+    }
 
-/** Like {@link #waitForFeeds(EmulatedIngestServers)}, but ignores the replicas unless {@code awaitsDeletes}. */
-void waitForFeeds(EmulatedIngestServers feeds, boolean awaitsDeletes) throws IOException {
+    /** Like {@link #waitForFeeds(EmulatedIngestServers)}, but ignores the replicas unless {@code awaitsDeletes}. */
+    void waitForFeeds(EmulatedIngestServers feeds, boolean awaitsDeletes) throws IOException {
         var timeSinceMessage = Stopwatch.createStarted();
         waitUntil(
                 () -> {

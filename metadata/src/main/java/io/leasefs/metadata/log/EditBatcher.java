@@ -30,8 +30,8 @@ public final class EditBatcher {
     private static final int MAX_UNPACED_ENTRIES = 2;
 
     private static final long ENTRY_INTERVAL_NANOS = 1_000_000;
-private static final int BACKLOG_BYTES = 32 << 10;
-private static final int LONG_QUEUE_BYTES = 768 << 10;
+    private static final int BACKLOG_BYTES = 32 << 10;
+    private static final int LONG_QUEUE_BYTES = 768 << 10;
 
     /** The entries in flight hold about 12,000 edits: enough for 80,000 per second beside slow syncs. All precede any later edit. */
     private static final int MAX_ENTRY_BYTES = 128 << 10;

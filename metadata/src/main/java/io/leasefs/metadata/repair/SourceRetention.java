@@ -33,7 +33,9 @@ public final class SourceRetention {
 
     /** An unsealed replica with another version gets the seal first, because only the next report shows its extent. */
     boolean mayDelete(SealedChunkState chunk, TrackedReplica replica) {
-        return !hasOutdatedReport(chunk, replica) && !overlapsUnderReplicatedChunk(chunk.file, replica);
+        return !hasOutdatedReport(chunk, replica)
+                && !hasSalvageTail(chunk, replica)
+                && !overlapsUnderReplicatedChunk(chunk.file, replica);
     }
 
     /** Returns whether {@code replica} has the id of a chunk that lacks three confirmed holders, or holds bytes of one. */
@@ -62,9 +64,16 @@ public final class SourceRetention {
             return true;
         }
         FileInode file = chunk.file;
-        return !(file.isSalvaging() && replica.report().getDurable().getEndOffset() > chunk.endOffset)
+        return !hasSalvageTail(chunk, replica)
                 && PartialReplicas.streamOverlappedChunks(replica, file.extents())
                         .allMatch(chunkIndex -> countCoveringHolders(file, chunkIndex) >= Protocols.REPLICA_COUNT);
+    }
+
+    /** The lost log may have deleted every other copy of the bytes that such a replica has beyond its sealed extent. */
+    private static boolean hasSalvageTail(SealedChunkState chunk, TrackedReplica replica) {
+        return chunk.file.isSalvaging()
+                && chunk.isCoveredBy(replica)
+                && replica.report().getDurable().getEndOffset() > chunk.endOffset;
     }
 
     private int countConfirmedHolders(FileInode file, int chunkIndex) {
