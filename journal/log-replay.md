@@ -185,4 +185,6 @@ method above 0.9. The whole process used 107 CPU seconds, or half of its cores. 
 | Change | Why, and its own gain |
 |---|---|
 | A member stores its commit index, and replays up to it while its vote gate waits for members that are starting too | The replay no longer waits for the slowest image. On one machine the members load equally fast, so there is no gain to measure. An earlier objection was that a member cannot undo entries that an override has given up. It now stops and is refilled, as one that was only cut off does, and it never replays early beside a running group |
-| The image threshold is a 24th of the image and at least 64 MiB, half of what it was | It halves the replay. It doubles the images, to 34 MB/s at 20,000 edits/s, and a follower must download one within 48 s at that rate |
+| The image threshold is a 24th of the image and at least 64 MiB, half of what it was | It halves the edits to replay. Its gain is not established: the only start with 63 MB of log had no view after about 21 s, when it was stopped, on a host that withheld CPU time. It doubles the images, to 34 MB/s at 20,000 edits/s, and a follower must download one within 48 s at that rate |
+
+So 20 s are not shown. The next steps are a replay on several threads, or incremental images.

@@ -72,6 +72,33 @@ use another 43 CPU seconds.
 The other clients waited 5 s because each asked for 125 edits per second, and a session's share was about 100. Recorders open their next files 30 to 90 s
 ahead, so only the closes of a real roll-over come at once.
 
+## Failovers and edit rates
+
+| 100,000 feeds | Read, s | Edit, s | A whole lease recovery, s |
+|---|---|---|---|
+| leader killed | 0.44 | 0.60 | 0.67 |
+| leader paused | 0.43 | 0.47 | 0.55 |
+| leader killed during a takeover of 500 files | 0.47 | 0.50 | 0.72 |
+
+The target of 0.5 s is missed, by as much as [with 9,000 leases](leader-replacement.md). The first answer takes over 0.4 s, for the election timeout, the election and the
+client's search. A recovery then needs two more commits and a round of fences. Those parts were not timed separately.
+
+One run stopped a building and killed the leader 2 s later. All feeds had their reserves again within 35 s. The new leader has no complete view until the building
+returns or is declared dead, so it deletes nothing, and the empty replicas of ended chunks accumulate: 770,000 at once.
+Another run paused all metadata servers for 20 s and then restarted them. They served after about 15 s and had their view after 34 s, on six cores each of a host that
+withheld CPU time. It was stopped before it counted the leases. With 2,000 feeds the same steps lost none. A failover during a roll-over of 100,000 feeds was not measured to its end.
+
+With 312 million chunks, 9,000 feeds, TLS and 8 cores per server, on one machine and one disk:
+
+| Offered edits/s | Completed | p50, ms | p99, ms | Images in that time |
+|---|---|---|---|---|
+| 20,000 for 48 s | all | 3.5 | 10.9 | none |
+| 80,000 for 32 s | 74,000 per second | 10.4 | 2,408 | two |
+
+That run had entries of at most 32 KiB, so that few edits precede another session's in a burst. They allow 3,000 edits in flight, which is too few for 80,000 per second
+once a commit takes 37 ms, as it may beside three images on one disk. That is the suspected cause, and entries now have up to 128 KiB. Neither this rate nor the bursts were
+measured again.
+
 ## What remains
 
 - The steady load keeps the loop two thirds busy, about half of it with sending and receiving single messages. Batching a chunk server's reports of new
