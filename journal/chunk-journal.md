@@ -51,6 +51,8 @@ server, and 25 s of measurement. The model now charges a seek per direct write o
 - **A start with 375,000 replicas** needs 26 s of modelled disk time instead of 2 to 3, mostly for the listing. An inventory file with a listing in the background was not built.
 - 1,000 slow feeds per disk were run on both stores, but neither finished reading its files back in time, so there is no figure. Twelve disks on one server were not measured.
 
+[The inventory](inventory.md) and [later work](disks-without-an-ssd.md) continue these points.
+
 ## Idle streams of a failed journal
 
 A failed journal only marked its replicas, and a stream noticed that at its next append. So an idle writer kept reserves that took no packet, and

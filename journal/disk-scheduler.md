@@ -68,6 +68,7 @@ after the extra feeds had stopped.
   at a time on a hard disk. The limit follows the slices' duration, which needs no setting for the kind of device.
 - **One slice runs between two writes**, even if a flush is waiting. Strict priority would starve reads and space
   reclamation under any bulk write, and a bound on starvation would still put that slice into the p99.
+  With a journal, [three syncs may precede it](disks-without-an-ssd.md).
 - **The writer says what may wait.** Servers could defer every packet without a flush point, but a released writer
   times each acknowledgement, and would leave such a pipeline.
 - **2 MiB and 1.5 s of deferral.** With 1 MiB, a mean feed would start a commit just before each of its flushes. With
