@@ -86,7 +86,7 @@ client's search. A recovery then needs two more commits and a round of fences. T
 One run stopped a building and killed the leader 2 s later. All feeds had their reserves again within 35 s. The new leader has no complete view until the building
 returns or is declared dead, so it deletes nothing, and the empty replicas of ended chunks accumulate: 770,000 at once.
 Another run paused all metadata servers for 20 s and then restarted them. They served after about 15 s and had their view after 34 s, on six cores each of a host that
-withheld CPU time. It was stopped before it counted the leases. With 2,000 feeds the same steps lost none. A failover during a roll-over of 100,000 feeds was not measured to its end.
+withheld CPU time. It was stopped before it counted the leases. With 25,000 feeds on 800 servers the same steps lost none. A failover during a roll-over of 100,000 feeds was not measured to its end.
 
 With 312 million chunks, 9,000 feeds, TLS and 8 cores per server, on one machine and one disk:
 
