@@ -98,3 +98,7 @@ The build had the changes of [roll-over](roll-over.md), the pings, and the leade
 - **One of 18,058 files could not be read** while the zone was down: [the likely cause](bugs/congested-writer-placed-chunk-in-one-zone.md). No feed failed, and the other 322 GB were correct.
 - **A mistake of the method:** the flight recorder ran on the metadata servers from 5 s before the first period. JRaft handles SIGUSR2, with which the JVM suspends a thread for a sample, so the profile was empty
   and the handler wrote thousands of log lines. Three of the ten handovers came before that. The launcher now gives the JVM another signal.
+
+## With the handover's back-off, and flow control
+
+The question: without the profiler and the handovers, how long does the roll-over take, and does every file stay readable through the loss of a zone whose feeds have their standbys?
