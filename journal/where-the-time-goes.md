@@ -102,3 +102,32 @@ The build had the changes of [roll-over](roll-over.md), the pings, and the leade
 ## With the handover's back-off, and flow control
 
 The question: without the profiler and the handovers, how long does the roll-over take, and does every file stay readable through the loss of a zone whose feeds have their standbys?
+
+Commit b0bfd974. The roll-over came second, so that 80 s lay between it and the zone's loss. It lasted through the next three periods, which therefore show nothing of their own faults.
+
+| Period | Flush: p50; p99 | Limit: p50; p99 | Worst flush of the median machine; 90%; the last | The slowest 1% waited for |
+|---|---|---|---|---|
+| no fault | 25; 405 | 19; 293 | 445; 1,085; 5,403 | the first hop 49%, the generator's timer 24%, an earlier flush 15% |
+| roll-over of all feeds, its first flush | **17,602; 45,478** | about 100 | 45,479; 46,717; 46,987 | the leader: on average 1.8 s to close, 7.9 s to create and 14.8 s for the first chunk |
+| a zone of 828 killed, the next flush | 262; 6,364 | about 100 | 7,181; 8,773; 13,376 | an earlier flush, and the leader, which 2,031 feeds had to ask |
+
+| Without a fault, % of the time | Computing in LeaseFS | Other computing | Withheld by the host | Idle | Hard disk busy | SSD busy | Sent, MB/s |
+|---|---|---|---|---|---|---|---|
+| storage machine | 28 | 13 | 12 | 47 | 9 | 2 | 23 |
+| generator | 24 | 16 | 14 | 46 | | | 80 |
+| metadata server | 16 | 16 | 28 | 40 | | | 2 |
+
+The servers listened after 8.7, 12.2 and 21.8 s, and the generators had read their files back after 50, 64 and 84 s. No feed of those 29 failed, and their 311 GB were correct with the zone down. The thirtieth was still
+reading when the run ended, so it is in none of these figures and its bytes are unverified. The only election was the injected one. No leader gave way, so the back-off was never used, and this run does not show its gain.
+
+**The roll-over was twice as slow as in the second run,** and its worst wait is no better than in the first. The hosts withheld up to 45% of a metadata server's cores in this run, and a tunnel process reached 100%, while the leader's loop stayed
+under 73%. With one run per build on such different machines, the changes' gain at this size is not established. Half of the feeds were done after 20 s. Then almost none completed for 10 s, and the rest followed.
+That fits TCP's retransmission back-off on a saturated tunnel, ended by the client's 30 s timeout for a silent leader. Fewer pings may make it worse. Neither was checked.
+
+## What stands in the way
+
+- **A roll-over of all feeds at once costs the leader too many packets.** Each file needs a close, a create and a first chunk, and then about six more chunks, each of which three servers report. Heartbeats alone keep the leader's tunnel 70% busy.
+  Without tunnels, [one loop completes 100,000 first flushes in 20 s](metadata-bursts.md), which would be 1.8 s for 9,000. The next steps are fewer heartbeats in a large cluster, and reserves that pass from one file to the next.
+  `record` and the ingest servers open their next file ahead, so their flushes do not wait for this. That was not run at this size.
+- **Without a fault the machines are the limit:** the median flush takes 1.3 to 1.5 times the relay's trip, and the tail follows the cores that a host withholds.
+- **The full 9 GB/s were not run.** At the tunnels' rates they need over 500 machines, and above 256 the tunnels delay a first packet by up to seconds.
