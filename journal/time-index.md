@@ -99,6 +99,8 @@ the frames of overlapping directories. Two cameras in one directory look like a 
 
 - ffmpeg and GStreamer ignore a second `EXT-X-MAP`, and stop at a new resolution of MP4. Parameter sets in the segments would help, but segments are stored bytes. Such a playlist is refused, unless the player says that it resets its decoder.
 - GStreamer 1.22 ran its type detection on the `EXT-X-MAP` of MPEG-TS alone, and three packets were too few. The mark of a key frame now includes the tables before it, and there is no map.
+- A file of MPEG-TS can end with the tables of the next key frame, which must not become a segment. Recognizing them by their size also dropped a key frame of one packet just before a pause,
+  and with it the reference of the frames after the pause. A range of that size is now read, which costs a playlist up to one small read per run.
 - A live playlist needs sequence numbers that all gateways agree on. Numbers from time slots need a key frame in every slot. They count from a time in the URL instead, to which the first request is redirected.
 
 ## Links to a time range

@@ -219,7 +219,7 @@ final class PiecePlanner {
                 pieces.add(new Piece(selection.run, start, end, isContinuation ? CONTINUATION : HANDOVER));
             } else if (selection.isContinuation
                     || start.offset() == selection.run.startOffset()
-                    || !Piece.hasOnlyTables(start, end)) {
+                    || !FootageClient.waitForResult(Piece.hasOnlyTables(selection.run.file(), start, end))) {
                 boolean isContinuation = selection.isContinuation
                         && !pieces.isEmpty()
                         && pieces.get(pieces.size() - 1).run().equals(selections.get(index - 1).run);
@@ -236,19 +236,23 @@ final class PiecePlanner {
         if (piece == null
                 || copy == null
                 || piece.end().offset() < piece.run().endOffset()
-                || copy.endMillis() >= toMillis
-                || copy.startMillis() < piece.start().timeMillis()) {
+                || copy.endMillis() >= toMillis) {
             return;
         }
-        Junction junction = FootageClient.waitForResult(MarkSearch.findKeyFrame(copy, copy.startOffset())
+        // The copy can start before the piece, and can date the first key frame of the piece slightly later.
+        long startMillis = piece.start().timeMillis() + SKEW_MILLIS;
+        Junction junction = FootageClient.waitForResult(MarkSearch.findStart(copy, startMillis, minMillis)
                         .thenCompose(start -> JunctionSearch.findJunction(copy, start, List.of(piece.run()))))
                 .orElse(null);
         if (junction != null
                 && !junction.start().hasLeadingFrames()
+                && junction.end().offset() >= piece.start().offset()
                 && copy.endOffset() - junction.start().offset()
                         > piece.end().offset() - junction.end().offset()) {
             endPiecesAt(junction, List.of());
-            pieces.add(new Piece(copy, junction.start(), copy.getEnd(), HANDOVER));
+            boolean isRestart = piece.transition() == RESTART
+                    && junction.end().offset() == piece.start().offset();
+            pieces.add(new Piece(copy, junction.start(), copy.getEnd(), isRestart ? RESTART : HANDOVER));
         }
     }
 

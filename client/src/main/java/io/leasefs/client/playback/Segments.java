@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Divides pieces at their key frames. */
 final class Segments {
@@ -15,6 +16,9 @@ final class Segments {
     private static final long MIN_DURATION_MILLIS = 200;
 
     private static final long MIN_BYTES = 1 << 20;
+
+    /** The part of {@code piece} from one key frame to the next. */
+    private record Group(Piece piece, Cut start, Cut end) {}
 
     private Segments() {}
 
@@ -28,7 +32,7 @@ final class Segments {
                                 piece.end().offset()))
                         .toList())
                 .iterator();
-        var segments = new ArrayList<Segment>();
+        var groups = new ArrayList<Group>();
         for (Piece piece : pieces) {
             Cut start = piece.start();
             for (CaptureMark mark : marks.next()) {
@@ -36,15 +40,33 @@ final class Segments {
                 if (cut != null
                         && (cut.timeMillis() - start.timeMillis() >= MIN_DURATION_MILLIS
                                 || cut.offset() - start.offset() >= MIN_BYTES)) {
-                    addSegment(segments, piece, start, cut);
+                    groups.add(new Group(piece, start, cut));
                     start = cut;
                 }
             }
             if (includesLiveEnd || !piece.toRun().isLive() || !piece.equals(Iterables.getLast(pieces))) {
-                addSegment(segments, piece, start, piece.end());
+                groups.add(new Group(piece, start, piece.end()));
+            }
+        }
+        Iterator<Boolean> omissions =
+                Futures.mapInParallel(groups, Segments::isTableSuffix).iterator();
+        var segments = new ArrayList<Segment>();
+        for (Group group : groups) {
+            if (!omissions.next()) {
+                addSegment(segments, group.piece, group.start, group.end);
             }
         }
         return segments;
+    }
+
+    private static CompletableFuture<Boolean> isTableSuffix(Group group) {
+        Recording file = group.piece.run().file();
+        return file.getContainer()
+                .thenCompose(container -> container.isPresent()
+                                && container.get().getFormat() == ContainerFormat.MPEG_TS
+                                && group.start.offset() > group.piece.start().offset()
+                        ? Piece.hasOnlyTables(file, group.start, group.end)
+                        : CompletableFuture.completedFuture(false));
     }
 
     private static void addSegment(List<Segment> segments, Piece piece, Cut start, Cut end) throws IOException {
@@ -52,10 +74,7 @@ final class Segments {
         Container container = file.requireContainer();
         int headerBytes = container.getHeaderBytes();
         long startOffset = Math.max(start.offset(), headerBytes);
-        if (startOffset < end.offset()
-                && !(container.getFormat() == ContainerFormat.MPEG_TS
-                        && start.offset() > piece.start().offset()
-                        && Piece.hasOnlyTables(start, end))) {
+        if (startOffset < end.offset()) {
             boolean isDiscontinuity = start.equals(piece.start())
                     && !segments.isEmpty()
                     && (!piece.isContinuation() || piece.run().isDiscontinuity());

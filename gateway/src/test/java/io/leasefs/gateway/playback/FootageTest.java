@@ -15,6 +15,7 @@ import io.leasefs.client.CreateOptions;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.LeaseFsOutputStream;
 import io.leasefs.client.playback.Clip;
+import io.leasefs.client.playback.Segment;
 import io.leasefs.client.playback.TimeRange;
 import io.leasefs.client.playback.Timeline;
 import io.leasefs.client.playback.UnplayableFootageException;
@@ -337,6 +338,38 @@ class FootageTest {
         assertThat(decodeClip(0, 20)).isEqualTo(source.frames().subList(0, 76));
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, -0.005", "0, 0.005", "2.5, -0.005", "2.5, 0.005"})
+    void endsWithLongerCopyThatStartsBeforeClip(double fromSeconds, double skewSeconds) throws Exception {
+        Source source = feed.encodeSource(Format.TS, 4, " -an -bf 0");
+        Upload primary = feed.startUpload(source);
+        primary.writeSeconds(0, 3, 0.007);
+        primary.writer.closeAtEnd();
+        Upload copy = feed.startUpload(source);
+        copy.writeSeconds(0, 3, 0.007 + skewSeconds);
+        copy.writer.write(ByteBuffer.wrap(source.units().get(75)));
+        copy.writer.closeAtEnd();
+
+        List<String> expectedFrames = source.frames().subList(25 * (int) fromSeconds, 76);
+        assertThat(decodeClip(fromSeconds, 20)).isEqualTo(expectedFrames);
+        assertThat(decodeSegments(source, createRange(fromSeconds, 20))).isEqualTo(expectedFrames);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {25, 26, 42})
+    void listsAllFramesAroundPauseInStreamOfOnePacketPerFrame(int resumeIndex) throws Exception {
+        Source source = recordSmallFramesWithPause(resumeIndex);
+
+        assertThat(decodeSegments(source, createRange(0, 20))).isEqualTo(source.frames());
+    }
+
+    @Test
+    void startsClipAtKeyFrameOfOnePacketBeforePause() throws Exception {
+        Source source = recordSmallFramesWithPause(26);
+
+        assertThat(decodeClip(1, 20)).isEqualTo(source.frames().subList(25, 75));
+    }
+
     @Test
     void keepsFootageOfBothSidesOfBackwardClockStepInOrder() throws Exception {
         Source source = feed.encodeSource(Format.TS, 10, "");
@@ -456,6 +489,29 @@ class FootageTest {
 
     private List<String> decodeClip(double fromSeconds, double toSeconds) throws Exception {
         return feed.decodeFrames(feed.readClip(createRange(fromSeconds, toSeconds)));
+    }
+
+    /** Decodes the byte ranges of a playlist whose files all have a prefix of {@code source}. */
+    private List<String> decodeSegments(Source source, TimeRange range) throws Exception {
+        var bytes = new ByteArrayOutputStream();
+        for (Segment segment : feed.footage.listSegments(range, true)) {
+            bytes.write(
+                    source.bytes(), (int) segment.startOffset(), (int) (segment.endOffset() - segment.startOffset()));
+        }
+        return feed.decodeFrames(bytes.toByteArray());
+    }
+
+    /** Records 75 frames, with a pause until second 8 before frame {@code resumeIndex}. A key frame and its tables have three packets. */
+    private Source recordSmallFramesWithPause(int resumeIndex) throws Exception {
+        Source source = feed.encodeSource(
+                Format.TS,
+                3,
+                " -an -bf 0 -vf scale=32:32,geq=lum=16+2*N:cb=128:cr=128 -sdt_period 100 -pat_period 100");
+        Upload upload = feed.startUpload(source);
+        upload.writeFrames(0, resumeIndex, 0);
+        upload.writeFrames(resumeIndex, 75, 8);
+        upload.writer.closeAtEnd();
+        return source;
     }
 
     private List<Double> listGapEnds(TimeRange range) throws IOException {

@@ -156,6 +156,14 @@ public final class TestFeed {
             writeBeforePause(firstSecond, endSecond, startSeconds, 0);
         }
 
+        /** Writes a part of an MPEG-TS source without a flush. Frame {@code firstIndex} is captured at {@code startSeconds}. */
+        void writeFrames(int firstIndex, int endIndex, double startSeconds) throws IOException {
+            for (int index = firstIndex; index < endIndex; index++) {
+                nowMillis = getTime(startSeconds).toEpochMilli() + (long) (index - firstIndex) * FRAME_MILLIS;
+                writer.write(ByteBuffer.wrap(source.units.get(index)));
+            }
+        }
+
         /** Like {@link #writeSeconds}, for a camera that then pauses until {@code resumeSeconds}. */
         void writeBeforePause(int firstSecond, int endSecond, double startSeconds, double resumeSeconds)
                 throws IOException {

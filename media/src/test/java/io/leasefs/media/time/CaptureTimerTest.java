@@ -3,6 +3,7 @@ package io.leasefs.media.time;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leasefs.testkit.ExpectedFailure;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -132,6 +133,21 @@ class CaptureTimerTest {
     }
 
     @Test
+    @ExpectedFailure(
+            "findFrameTime returns 0 for a cluster that ends at its arrival, although it starts at the end of the previous one")
+    void continuesAtEndOfPreviousClusterInLaterScan() {
+        IntUnaryOperator arrivalMillis = index -> 40 * (index + 1) + (index < 50 ? 0 : 200);
+        addClusters(timer, 0, 60, arrivalMillis);
+        long endMillis = requireNonNull(timer.findEndMark(5000)).timeMillis();
+
+        var laterTimer = new CaptureTimer();
+        laterTimer.resumeAtTime(timer.findFrameTime(5000));
+        addClusters(laterTimer, 50, 150, arrivalMillis);
+
+        assertThat(requireNonNull(laterTimer.findStartMark(5000)).timeMillis()).isBetween(endMillis, endMillis + 100);
+    }
+
+    @Test
     void endsFlushInsideCorrectedBurstBeforeNextMark() {
         addFrames(0, 150, index -> Math.max(3000, 40 * index));
 
@@ -162,6 +178,16 @@ class CaptureTimerTest {
             if (index % 25 == 0) {
                 timer.markKeyFrame(0);
             }
+        }
+    }
+
+    /** Adds clusters of one key frame each, as an ingest server receives MJPEG. */
+    private static void addClusters(CaptureTimer target, int firstIndex, int endIndex, IntUnaryOperator arrivalMillis) {
+        target.trustTimestamps();
+        for (int index = firstIndex; index < endIndex; index++) {
+            target.addArrival(100L * index, START_MILLIS + arrivalMillis.applyAsInt(index));
+            target.startFrame(new PrimaryFrame(100L * index, 0, 40, true, Continuity.CONTINUOUS));
+            target.markKeyFrame(0);
         }
     }
 
