@@ -111,3 +111,10 @@ So only a gateway may redeem such a link. The first version checked the role of 
 ## What still scans
 
 `?follow&start=` reads only the fragments near its target. `?indexed` still scans: its `sidx` must list every fragment of every track with exact timestamps, and marks have neither.
+
+## What a last check still showed
+
+One run on real processes beside a full test run, with ten feeds through three partitions. Neither observation was traced, or reproduced in a test.
+
+- After an ingest server was cut off from its H.264 camera, the timeline's gap ended 0.5 s before the first stored frame.
+- One clip of an MJPEG feed with two receivers ended two frames early.
