@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.leasefs</groupId>
   <artifactId>leasefs-parent</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <name>LeaseFS</name>
   <description>A replicated file system for large, append-written files.</description>

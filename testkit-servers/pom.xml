@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.leasefs</groupId>
     <artifactId>leasefs-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>leasefs-testkit-servers</artifactId>
   <description>Production metadata and chunk servers on the simulated loop, network and disk, or in a test's JVM.</description>

@@ -22,15 +22,18 @@ public final class LogFormat {
     /** Release 0.3.0. Its stored messages have only field numbers below 800. */
     public static final int VERSION_7 = 7;
 
+    /** Release 0.4.0. Its stored messages have only field numbers below 2,000. */
     public static final int VERSION_8 = 8;
-    public static final int CURRENT_VERSION = VERSION_8;
 
-    /** A rolling upgrade starts from release 0.3.0. Earlier versions are only replayed. */
+    public static final int VERSION_9 = 9;
+    public static final int CURRENT_VERSION = VERSION_9;
+
+    /** A rolling upgrade starts from release 0.3.0 or later. Earlier versions are only replayed. */
     public static final int OLDEST_WRITTEN_VERSION = VERSION_7;
 
     /** Every version that a release has written. */
     public static final ImmutableList<Integer> READABLE_VERSIONS =
-            ImmutableList.of(VERSION_3, VERSION_4, VERSION_7, VERSION_8);
+            ImmutableList.of(VERSION_3, VERSION_4, VERSION_7, VERSION_8, VERSION_9);
 
     private LogFormat() {}
 
@@ -45,6 +48,7 @@ public final class LogFormat {
             case VERSION_3 -> (Edit) removeFields(edit, 100);
             case VERSION_4 -> (Edit) removeFields(edit, 500);
             case VERSION_7 -> (Edit) removeFields(edit, 800);
+            case VERSION_8 -> (Edit) removeFields(edit, 2000);
             default -> edit;
         };
     }
