@@ -12,7 +12,12 @@ import io.leasefs.recorder.runtime.Notice;
 import io.leasefs.testkit.Clips;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.zip.ZipOutputStream;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -180,7 +185,7 @@ class SpoolFaultTest extends SimulatedRecorder {
 
     /** Each sample's recorder was killed in an outage, after two roll-overs and three quarters of its input. */
     @ParameterizedTest
-    @ValueSource(strings = {"0.2.0", "0.3.0-mp4", "0.3.0-mpegts", "0.3.0-matroska"})
+    @ValueSource(strings = {"0.2.0", "0.3.0-mp4", "0.3.0-mpegts", "0.3.0-matroska", "0.4.0-mp4", "0.4.0-mpegts", "0.4.0-matroska"})
     void continuesReleasedSpool(String sampleName) throws Exception {
         ByteString clip = loadSample(sampleName);
         startOutage();
@@ -199,7 +204,7 @@ class SpoolFaultTest extends SimulatedRecorder {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.2.0", "0.3.0-mp4", "0.3.0-mpegts", "0.3.0-matroska"})
+    @ValueSource(strings = {"0.2.0", "0.3.0-mp4", "0.3.0-mpegts", "0.3.0-matroska", "0.4.0-mp4", "0.4.0-mpegts", "0.4.0-matroska"})
     void takesAnonymousPipeAfterReleasedSpoolForAnotherStream(String sampleName) throws Exception {
         ByteString clip = loadSample(sampleName);
         host.replacePipe();
@@ -213,6 +218,29 @@ class SpoolFaultTest extends SimulatedRecorder {
                 .containsSequence(frames)
                 .isSubsetOf(frames);
         assertThat(readUnparsedBytes()).isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"mp4", "mpegts", "matroska"})
+    @EnabledIfSystemProperty(named = "leasefs.freeze", matches = ".+")
+    void freezesNewRelease(String container) throws Exception {
+        ByteString clip = loadSample("0.3.0-" + container);
+        startCluster(1);
+        startOutage();
+        restartRecorder();
+        addSteps(clip.toByteArray(), 0, STEP_COUNT * 3 / 4);
+        cluster.runFor(Duration.ofMillis(100));
+
+        Path archiveFile = Path.of("src/test/resources/stored-spools/%s-%s.zip"
+                .formatted(System.getProperty("leasefs.freeze"), container));
+        try (var archive = new ZipOutputStream(Files.newOutputStream(archiveFile, StandardOpenOption.CREATE_NEW))) {
+            archive.putNextEntry(new ZipEntry("input"));
+            clip.writeTo(archive);
+            for (Map.Entry<String, ByteString> file : host.storage.filesByName.entrySet()) {
+                archive.putNextEntry(new ZipEntry("spool/" + file.getKey()));
+                file.getValue().writeTo(archive);
+            }
+        }
     }
 
     @ParameterizedTest
