@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -92,18 +94,20 @@ class ImageLifecycleTest {
     void writesImagesLessOftenAsTheyGrow() throws IOException {
         try (var group = new TestGroup(directory, 1, new LogLimits(1024, 1000, 1 << 30, 0))) {
             TestMember member = group.waitForLeader();
-            group.commitEntries(160);
-            int earlierImageCount = member.stateMachine.startedImageCount.get();
-            group.commitEntriesUntil(
-                    "a large image has started",
-                    () -> member.stateMachine.startedImageCount.get() > earlierImageCount + 1);
-            int entryCount = group.acknowledgedEntries.size();
+            List<Integer> entryCounts = member.stateMachine.entryCountsOfImages;
+            group.commitEntries(600);
+            int firstIndex = entryCounts.size();
 
-            group.commitEntriesUntil(
-                    "two more have started", () -> member.stateMachine.startedImageCount.get() > earlierImageCount + 3);
+            // At this pace, images that ignored their size would follow each other within a few entries.
+            group.commitEntriesUntil("three more images have started", () -> {
+                LockSupport.parkNanos(50_000_000);
+                return entryCounts.size() > firstIndex + 2;
+            });
 
-            // One entry reaches the configured threshold, and 20 entries reach an eighth of the image.
-            assertThat(group.acknowledgedEntries.size() - entryCount).isGreaterThan(20);
+            // One entry reaches the configured threshold, and 25 entries reach a 24th of the image.
+            for (int index = firstIndex + 1; index <= firstIndex + 2; index++) {
+                assertThat(entryCounts.get(index) - entryCounts.get(index - 1)).isGreaterThan(20);
+            }
         }
     }
 

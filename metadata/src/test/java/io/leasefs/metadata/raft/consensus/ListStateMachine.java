@@ -21,6 +21,7 @@ final class ListStateMachine implements LogStateMachine {
     static final String GENERATION_ENTRY = "raise the generation";
 
     final List<String> entries = new CopyOnWriteArrayList<>();
+    final List<Integer> entryCountsOfImages = new CopyOnWriteArrayList<>();
     final AtomicInteger startedImageCount = new AtomicInteger();
     final AtomicInteger loadedImageCount = new AtomicInteger();
     volatile long leaderTerm;
@@ -73,6 +74,7 @@ final class ListStateMachine implements LogStateMachine {
 
     @Override
     public FrozenImage freezeImage() {
+        entryCountsOfImages.add(entries.size());
         byte[] content = ByteString.copyFromUtf8(String.join("\n", entries)).toByteArray();
         return output -> {
             startedImageCount.incrementAndGet();
