@@ -1,5 +1,6 @@
 package io.leasefs.mount;
 
+import static io.leasefs.mount.LibC.callFunction;
 import static io.leasefs.testkit.Programs.runProgram;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -17,19 +18,15 @@ import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.LeaseFsOutputStream;
 import io.leasefs.mount.fuse.ErrnoException;
 import io.leasefs.mount.fuse.FuseOperations;
-import io.leasefs.mount.fuse.FuseSession;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.wire.CreateFile;
+import io.leasefs.testkit.Conditions;
 import io.leasefs.testkit.SeededContent;
 import io.leasefs.testkit.embedded.EmbeddedCluster;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -58,8 +55,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MountRaceTest {
     private static final int SEEK_END = 2;
     private static final int O_WRONLY = 1;
-    private static final int PROT_READ = 1;
-    private static final int MAP_PRIVATE = 2;
 
     /** Gives more than 1 MiB. */
     private static final int LARGE_MANIFEST_LINE_COUNT = 150_000;
@@ -72,39 +67,28 @@ class MountRaceTest {
 
     private EmbeddedCluster cluster;
     private LeaseFsClient client;
-    private FuseSession session;
+    private MountProcess mountProcess;
     private Path mount;
 
     @BeforeEach
     void mountCluster() throws Exception {
         cluster = new EmbeddedCluster(false);
         client = LeaseFsClient.connect(ClientConfig.load(cluster.writeClientConfigFile()));
-        mount = Files.createDirectory(cluster.getDirectory().resolve("mount"));
-        var fileSystem = new ClusterFileSystem(client, FilePath.ROOT, Long.MAX_VALUE, false);
-        InvocationHandler handler = (_, method, arguments) -> {
-            try {
-                Object result = method.invoke(fileSystem, arguments);
-                Executable hook = hooks.remove(method.getName());
-                if (hook != null) {
-                    hook.execute();
-                }
-                repeatedHooks.getOrDefault(method.getName(), () -> {}).execute();
-                return result;
-            } catch (InvocationTargetException error) {
-                throw error.getCause();
+        mountProcess = new MountProcess(cluster, Long.MAX_VALUE, operationName -> {
+            Executable hook = hooks.remove(operationName);
+            if (hook != null) {
+                hook.execute();
             }
-        };
-        var operations = (FuseOperations)
-                Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {FuseOperations.class}, handler);
-        session = FuseSession.mountDirectory(mount, operations, false, System.err::println);
+            repeatedHooks.getOrDefault(operationName, () -> {}).execute();
+        });
+        mount = mountProcess.getMountPoint();
     }
 
     @AfterEach
     void unmountCluster() throws Exception {
         try (EmbeddedCluster _ = cluster;
                 LeaseFsClient _ = client) {
-            runProgram("fusermount3", "-u", "-z", mount.toString());
-            session.waitUntilUnmounted();
+            mountProcess.close();
         }
     }
 
@@ -135,7 +119,7 @@ class MountRaceTest {
                     lookupReleased.join();
                 });
                 Thread lookup = Thread.ofPlatform().start(() -> file.toFile().canRead());
-                lookupComputed.get();
+                lookupComputed.get(Conditions.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
                 output.write(new byte[100]);
                 output.flush();
 
@@ -209,37 +193,18 @@ class MountRaceTest {
     @ParameterizedTest
     @ValueSource(ints = {200, 4097})
     void mappingOfLiveFileHasNoPaddedPage(int length) throws Throwable {
-        try (LeaseFsOutputStream output = client.createFile("/live");
-                Arena arena = Arena.ofConfined()) {
+        try (LeaseFsOutputStream output = client.createFile("/live")) {
             output.write(new byte[length]);
             output.flush();
-            var open = FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT);
-            Object input = callFunction("open", open, arena.allocateFrom(mount + "/live"), 0);
-            Object copy = callFunction(
-                    "open",
-                    open,
-                    arena.allocateFrom(Files.createFile(cluster.getDirectory().resolve("copy"))
-                            .toString()),
-                    O_WRONLY);
-            long address = (long) callFunction(
-                    "mmap",
-                    FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG),
-                    0L,
-                    (long) length,
-                    PROT_READ,
-                    MAP_PRIVATE,
-                    input,
-                    0L);
-            Object result = callFunction(
-                    "write",
-                    FunctionDescriptor.of(JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_LONG),
-                    copy,
-                    address + length - 1,
-                    1L);
-            callFunction("munmap", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG), address, (long) length);
-            for (Object descriptor : List.of(input, copy)) {
-                callFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT), descriptor);
-            }
+            Path copy = Files.createFile(cluster.getDirectory().resolve("copy"));
+
+            List<String> lines = runProgram(MountProcess.createJavaCommand(
+                                    MappedByteCopier.class, mount + "/live", Integer.toString(length), copy.toString())
+                            .toArray(String[]::new))
+                    .lines()
+                    .toList();
+            long address = Long.parseLong(lines.get(0));
+            long result = Long.parseLong(lines.get(1));
 
             assertThat(address).isPositive();
             assertThat(result).isEqualTo(-1L);
@@ -446,14 +411,5 @@ class MountRaceTest {
             output.write(generation);
         }
         hooks.put("lookUpName", () -> replaceAfterEveryLookup(generation + 1));
-    }
-
-    /** Java has no call that seeks to the end. */
-    @SuppressWarnings("restricted")
-    private static Object callFunction(String name, FunctionDescriptor descriptor, Object... arguments)
-            throws Throwable {
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor)
-                .invokeWithArguments(List.of(arguments));
     }
 }

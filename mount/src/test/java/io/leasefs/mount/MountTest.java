@@ -9,8 +9,6 @@ import io.leasefs.client.CreateOptions;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.LeaseFsInputStream;
 import io.leasefs.client.LeaseFsOutputStream;
-import io.leasefs.mount.fuse.FuseSession;
-import io.leasefs.protocol.FilePath;
 import io.leasefs.testkit.Conditions;
 import io.leasefs.testkit.SeededContent;
 import io.leasefs.testkit.embedded.EmbeddedCluster;
@@ -30,7 +28,6 @@ import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -41,11 +38,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ordinary programs on a mount of an embedded cluster with TLS. Files over 10 MiB bypass the page cache. */
 class MountTest {
-    private static final List<Throwable> ERRORS = new CopyOnWriteArrayList<>();
-
     private static EmbeddedCluster cluster;
     private static LeaseFsClient client;
-    private static FuseSession session;
+    private static MountProcess mountProcess;
     private static Path mount;
 
     @TempDir
@@ -55,19 +50,19 @@ class MountTest {
     static void mountCluster() throws Exception {
         cluster = new EmbeddedCluster(true, 3);
         client = LeaseFsClient.connect(ClientConfig.load(cluster.writeClientConfigFile()));
-        mount = Files.createDirectory(cluster.getDirectory().resolve("mount"));
-        session = FuseSession.mountDirectory(
-                mount, new ClusterFileSystem(client, FilePath.ROOT, 10 << 20, false), false, ERRORS::add);
+        mountProcess = new MountProcess(cluster, 10 << 20, _ -> {});
+        mount = mountProcess.getMountPoint();
     }
 
     @AfterAll
     static void unmountCluster() throws Exception {
         try (EmbeddedCluster _ = cluster;
                 LeaseFsClient _ = client) {
-            runProgram("fusermount3", "-u", "-z", mount.toString());
-            session.waitUntilUnmounted();
+            mountProcess.close();
         }
-        assertThat(ERRORS).as("errors that the mount command would print").isEmpty();
+        assertThat(mountProcess.getErrors())
+                .as("errors that the mount command would print")
+                .isEmpty();
     }
 
     @Test

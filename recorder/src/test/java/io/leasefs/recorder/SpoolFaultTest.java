@@ -16,8 +16,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.zip.ZipOutputStream;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,7 +23,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
+import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -185,7 +185,16 @@ class SpoolFaultTest extends SimulatedRecorder {
 
     /** Each sample's recorder was killed in an outage, after two roll-overs and three quarters of its input. */
     @ParameterizedTest
-    @ValueSource(strings = {"0.2.0", "0.3.0-mp4", "0.3.0-mpegts", "0.3.0-matroska", "0.4.0-mp4", "0.4.0-mpegts", "0.4.0-matroska"})
+    @ValueSource(
+            strings = {
+                "0.2.0",
+                "0.3.0-mp4",
+                "0.3.0-mpegts",
+                "0.3.0-matroska",
+                "0.4.0-mp4",
+                "0.4.0-mpegts",
+                "0.4.0-matroska"
+            })
     void continuesReleasedSpool(String sampleName) throws Exception {
         ByteString clip = loadSample(sampleName);
         startOutage();
@@ -204,7 +213,16 @@ class SpoolFaultTest extends SimulatedRecorder {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.2.0", "0.3.0-mp4", "0.3.0-mpegts", "0.3.0-matroska", "0.4.0-mp4", "0.4.0-mpegts", "0.4.0-matroska"})
+    @ValueSource(
+            strings = {
+                "0.2.0",
+                "0.3.0-mp4",
+                "0.3.0-mpegts",
+                "0.3.0-matroska",
+                "0.4.0-mp4",
+                "0.4.0-mpegts",
+                "0.4.0-matroska"
+            })
     void takesAnonymousPipeAfterReleasedSpoolForAnotherStream(String sampleName) throws Exception {
         ByteString clip = loadSample(sampleName);
         host.replacePipe();

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.extension.InvocationInterceptor;
 import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
 
 /**
- * Marks a {@code @Test} that shows an issue of docs/reference/known-issues.md. The test runs, and passes only if one of its assertions
+ * Marks a {@code @Test} that shows a known issue of README.md. The test runs, and passes only if one of its assertions
  * fails. Any other exception fails it, and so does a fix of the issue.
  */
 @Target(ElementType.METHOD)

@@ -1,13 +1,13 @@
 package io.leasefs.testkit.queue;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -45,31 +45,25 @@ record TestClass(Path moduleDirectory, String className) {
         return PROCESS_MODULES.contains(getModuleName()) ? PROCESS_TEST_CORE_COUNT : 1;
     }
 
-    /** Runs the class, and writes its output to {@code logFile}. */
-    TestResult runTests(List<String> javaOptions, Path logFile) throws IOException, InterruptedException {
+    /** Runs the class for at most {@code timeout}, and writes its output to {@code logFile}. */
+    TestResult runTests(List<String> javaOptions, Duration timeout, Path logFile)
+            throws IOException, InterruptedException {
         Path buildDirectory = moduleDirectory.resolve("target");
         String classPath = String.join(
                 File.pathSeparator,
                 buildDirectory.resolve("test-classes").toString(),
                 buildDirectory.resolve("classes").toString(),
                 Files.readString(buildDirectory.resolve("test.classpath")));
-        var command = new ArrayList<String>();
-        if (SIMULATED_MODULES.contains(getModuleName())) {
-            command.add("nice");
-        }
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(javaOptions);
-        command.addAll(List.of("--class-path", classPath, "org.junit.platform.console.ConsoleLauncher", "execute"));
-        command.addAll(
+        var arguments = new ArrayList<>(javaOptions);
+        arguments.addAll(List.of("--class-path", classPath, "org.junit.platform.console.ConsoleLauncher", "execute"));
+        arguments.addAll(
                 List.of("--disable-banner", "--disable-ansi-colors", "--details=tree", "--select-class", className));
-        Process process = new ProcessBuilder(command)
-                .directory(moduleDirectory.toFile())
-                .redirectInput(new File("/dev/null"))
-                .redirectErrorStream(true)
-                .redirectOutput(logFile.toFile())
-                .start();
-        int exitStatus = process.waitFor();
-        return TestResult.parseOutput(exitStatus, new String(Files.readAllBytes(logFile), UTF_8));
+        var process = new TestProcess(
+                arguments, SIMULATED_MODULES.contains(getModuleName()) ? 10 : 0, moduleDirectory, logFile);
+        OptionalInt exitStatus = process.waitForExit(timeout);
+        return exitStatus.isPresent()
+                ? TestResult.parseOutput(exitStatus.getAsInt(), process.readOutput())
+                : TestResult.createTimeoutResult(timeout, process.readOutput());
     }
 
     private String getModuleName() {

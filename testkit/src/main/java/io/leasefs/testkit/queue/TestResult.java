@@ -1,5 +1,6 @@
 package io.leasefs.testkit.queue;
 
+import java.time.Duration;
 import java.util.regex.Pattern;
 
 /** The outcome of one JVM. {@code failureReport} is empty if {@code failedCount} is 0. */
@@ -20,6 +21,16 @@ record TestResult(int passedCount, int failedCount, int skippedCount, String fai
                 Math.max(parseCount(summary, "failed"), hasFailed ? 1 : 0),
                 parseCount(summary, "skipped") + parseCount(summary, "aborted"),
                 hasFailed ? report.substring(0, Math.min(report.length(), MAX_REPORT_CHARS)) : "");
+    }
+
+    /** The report has the start of the thread dump, where the main thread is, and the end of the output. */
+    static TestResult createTimeoutResult(Duration timeout, String output) {
+        String dump = output.substring(Math.max(0, output.lastIndexOf("Full thread dump")));
+        int halfChars = MAX_REPORT_CHARS / 2;
+        String report = dump.length() <= MAX_REPORT_CHARS
+                ? dump
+                : dump.substring(0, halfChars) + "\n...\n" + dump.substring(dump.length() - halfChars);
+        return new TestResult(0, 1, 0, "The class did not end within %d s.%n%s".formatted(timeout.toSeconds(), report));
     }
 
     TestResult addResult(TestResult other) {
