@@ -111,13 +111,15 @@ public final class FootageClient {
                 .getRedeemedAccess();
     }
 
-    /** The reader may know only a lower bound of an open file's length. */
+    /** Returns a reader that knows the file's visible length. It waits for the proof of an open file's length, or fails. */
     public CompletableFuture<AsyncReader> openReader(long fileId) {
-        return client.pickReaderGroup().openReader(fileId);
+        return client.pickReaderGroup().openReader(fileId, false);
     }
 
-    /** Closing the stream closes {@code reader}. */
-    public static LeaseFsInputStream openStream(AsyncReader reader) {
+    /** Returns a stream of at least the first {@code provenLength} bytes, which must be visible. It needs no proof of the file's end. */
+    public LeaseFsInputStream openStream(long fileId, long provenLength) throws IOException {
+        AsyncReader reader = waitForResult(client.pickReaderGroup().openReader(fileId, true));
+        reader.raiseLength(provenLength);
         return new LeaseFsInputStream(reader, true);
     }
 }

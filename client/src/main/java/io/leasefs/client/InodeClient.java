@@ -135,7 +135,7 @@ public class InodeClient {
 
     /** Like {@link LeaseFsClient#openPrefix}. */
     public LeaseFsInputStream openPrefix(long fileId) throws IOException {
-        return new LeaseFsInputStream(waitForResult(pickReaderGroup().openReader(fileId)), true);
+        return new LeaseFsInputStream(waitForResult(pickReaderGroup().openReader(fileId, true)), true);
     }
 
     /** Like {@link LeaseFsInputStream#refreshLength}, but accepts a lower bound as {@link #getProvenFileStatus} does. */

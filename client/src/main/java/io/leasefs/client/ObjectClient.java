@@ -71,7 +71,7 @@ public final class ObjectClient {
 
     public LeaseFsInputStream openPart(PartStatus part) throws IOException {
         return new LeaseFsInputStream(
-                BlockingCalls.waitForResult(client.pickReaderGroup().openReader(part.getFileId())), true);
+                BlockingCalls.waitForResult(client.pickReaderGroup().openReader(part.getFileId(), true)), true);
     }
 
     /** Returns the logged status of a path, with the attributes of an object. */

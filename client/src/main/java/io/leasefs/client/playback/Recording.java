@@ -69,9 +69,7 @@ final class Recording {
 
     /** Returns a stream with a reader of its own. */
     LeaseFsInputStream openStream(long provenLength) throws IOException {
-        AsyncReader streamReader = FootageClient.waitForResult(client.openReader(entry.getFileId()));
-        streamReader.raiseLength(provenLength);
-        return FootageClient.openStream(streamReader);
+        return client.openStream(entry.getFileId(), provenLength);
     }
 
     /** Is empty unless the file starts with the header of a supported container. */

@@ -105,9 +105,9 @@ public final class ReaderGroup {
                 .thenApply(response -> response.getStatus().getInodeId() == inodeId);
     }
 
-    /** Returns a reader of the file with {@code fileId}, which may know only a lower bound. Any thread may call it. */
-    public CompletableFuture<AsyncReader> openReader(long fileId) {
-        return startReader(createListRequest(fileId), new FileLayout(), true);
+    /** Like {@link #openReader(String, boolean)}, for the file with {@code fileId}. */
+    public CompletableFuture<AsyncReader> openReader(long fileId, boolean acceptsLowerBound) {
+        return startReader(createListRequest(fileId), new FileLayout(), acceptsLowerBound);
     }
 
     /** Returns a file's status with its visible length, or fails after {@code timeout}. Any thread may call it. */
