@@ -200,13 +200,13 @@ public final class AccessFilter {
     }
 
     private MetadataResponse listQuotas(TokenEntry token, MetadataRequest request) {
-        return MetadataResponse.newBuilder()
+        return Responses.computeResponse(() -> MetadataResponse.newBuilder()
                 .setQuotaPage(stateSupplier
                         .get()
                         .getNamespace()
                         .getQuotas()
                         .listQuotas(request.getListQuotasAfterDirectoryId(), token))
-                .build();
+                .build());
     }
 
     private MetadataResponse createCredentials(TokenEntry token, MetadataRequest request) {

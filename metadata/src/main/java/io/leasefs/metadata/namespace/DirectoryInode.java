@@ -2,6 +2,7 @@ package io.leasefs.metadata.namespace;
 
 import io.leasefs.metadata.wire.DirectoryAttributes;
 import it.unimi.dsi.fastutil.longs.LongIterator;
+import java.util.List;
 
 /**
  * A directory.
@@ -21,6 +22,12 @@ public record DirectoryInode(
         DirectoryAttributes attributes,
         DirectoryIndex childIds)
         implements Inode {
+
+    /** Most directories share one of these instances. */
+    private static final List<DirectoryAttributes> SHARED_ATTRIBUTES = List.of(
+            DirectoryAttributes.getDefaultInstance(),
+            DirectoryAttributes.newBuilder().setIsImplicit(true).build(),
+            DirectoryAttributes.newBuilder().setIsExplicit(true).build());
 
     /** Creates an empty directory. */
     DirectoryInode(long id, long parentId, String name, long modificationTimeMillis) {
@@ -57,8 +64,16 @@ public record DirectoryInode(
     }
 
     DirectoryInode withAttributes(DirectoryAttributes attributes) {
+        int sharedIndex = SHARED_ATTRIBUTES.indexOf(attributes);
         return new DirectoryInode(
-                id, parentId, name, modificationTimeMillis, changeTimeMillis, retentionMillis, attributes, childIds);
+                id,
+                parentId,
+                name,
+                modificationTimeMillis,
+                changeTimeMillis,
+                retentionMillis,
+                sharedIndex < 0 ? attributes : SHARED_ATTRIBUTES.get(sharedIndex),
+                childIds);
     }
 
     /** Returns the current sums, also for an earlier version of the directory. */
@@ -67,7 +82,15 @@ public record DirectoryInode(
     }
 
     DirectoryInode withImplicit(boolean isImplicit) {
-        return withAttributes(attributes.toBuilder().setIsImplicit(isImplicit).build());
+        return withAttributes(attributes.toBuilder()
+                .setIsImplicit(isImplicit)
+                .clearIsExplicit()
+                .build());
+    }
+
+    DirectoryInode withExplicit() {
+        return withAttributes(
+                attributes.toBuilder().clearIsImplicit().setIsExplicit(true).build());
     }
 
     /** Iterates in name order over the children that follow {@code childName}. No edit may be applied meanwhile. */

@@ -174,8 +174,10 @@ public final class IngestTable {
                         otherDirectory);
             }
         }
-        for (int count = 1; count <= directory.names().size(); count++) {
-            if (namespace.findPath(directory.getPrefix(count)) instanceof FileInode) {
+        Inode inode = namespace.getInode(Inode.ROOT_ID);
+        for (int count = 1; count <= directory.names().size() && inode instanceof DirectoryInode parent; count++) {
+            inode = namespace.findChild(parent, directory.names().get(count - 1));
+            if (inode instanceof FileInode) {
                 throw LeaseFsException.create(NOT_DIRECTORY, "%s is a file", directory.getPrefix(count));
             }
         }

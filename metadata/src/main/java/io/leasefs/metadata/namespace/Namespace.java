@@ -464,6 +464,14 @@ public final class Namespace {
         }
     }
 
+    /** Removes a directory that has a parent and no child, takes {@code reclaimCount} reclaim steps, and returns the parent. */
+    DirectoryInode removeEmptyDirectory(DirectoryInode directory, int reclaimCount, long timeMillis) {
+        removeChild(directory, timeMillis);
+        discardInode(directory);
+        reclaimInodes(reclaimCount);
+        return getDirectory(directory.parentId());
+    }
+
     /** Queues a directory without a parent for {@link #reclaimInodes}. */
     void markDetached(DirectoryInode directory) {
         detachedDirectoryIds.add(directory.id());

@@ -18,6 +18,7 @@ import io.leasefs.protocol.wire.ObjectAttributes;
 import io.leasefs.protocol.wire.ObjectCreation;
 import io.leasefs.protocol.wire.ObjectEdit;
 import io.leasefs.protocol.wire.SetObjectChecksum;
+import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** The edits of the S3 API, which {@code object.proto} specifies. Each checks all of its preconditions before its first change. */
@@ -220,7 +221,7 @@ public final class ObjectEditor {
             throw LeaseFsException.create(ErrorCode.PRECONDITION_FAILED, "%s was replaced or modified", path);
         }
         pathEditor.deletePath(path, false, DeletionCause.DELETED, timeMillis);
-        removeImplicitParents(path, timeMillis);
+        removeImplicitDirectories(file.parentId(), timeMillis);
     }
 
     private void putDirectory(FilePath path, long timeMillis) throws LeaseFsException {
@@ -238,7 +239,8 @@ public final class ObjectEditor {
         if (!(namespace.findPath(path) instanceof DirectoryInode directory)) {
             return;
         }
-        if (isEmptyTree(directory)) {
+        boolean keepsSubdirectories = !isBucket && namespace.getLogFormatVersion() >= LogFormat.VERSION_9;
+        if (isEmptyTree(directory, keepsSubdirectories)) {
             if (hasPolicy(directory)) {
                 throw LeaseFsException.create(
                         ErrorCode.PERMISSION_DENIED,
@@ -246,7 +248,7 @@ public final class ObjectEditor {
                         path);
             }
             pathEditor.deletePath(path, true, null, timeMillis);
-            removeImplicitParents(path, timeMillis);
+            removeImplicitDirectories(directory.parentId(), timeMillis);
         } else if (isBucket) {
             throw LeaseFsException.create(ErrorCode.DIRECTORY_NOT_EMPTY, "bucket %s is not empty", path);
         } else {
@@ -255,10 +257,18 @@ public final class ObjectEditor {
         }
     }
 
-    private boolean isEmptyTree(DirectoryInode directory) {
-        var measurement = new TreeMeasurement(namespace, directory);
-        measurement.measureInodes(MAX_EMPTY_TREE_STEP_COUNT);
-        return measurement.isFinished() && measurement.getSize().getFileCount() == 0;
+    /** With {@code keepsSubdirectories}, only implicit directories may be below {@code directory}. */
+    private boolean isEmptyTree(DirectoryInode directory, boolean keepsSubdirectories) {
+        var cursor = new TreeCursor(namespace, directory.id());
+        var keptInodes = new ArrayList<Inode>();
+        cursor.visitInodes(MAX_EMPTY_TREE_STEP_COUNT, inode -> {
+            if (!(inode instanceof DirectoryInode child)
+                    || (keepsSubdirectories && !child.attributes().getIsImplicit())) {
+                keptInodes.add(inode);
+            }
+            return keptInodes.isEmpty();
+        });
+        return cursor.isFinished() && keptInodes.isEmpty();
     }
 
     private boolean hasPolicy(DirectoryInode directory) {
@@ -277,15 +287,15 @@ public final class ObjectEditor {
         }
     }
 
-    /** The deletion of {@code path} has shown that no hold covers its ancestors. */
-    private void removeImplicitParents(FilePath path, long timeMillis) throws LeaseFsException {
-        for (int depth = path.names().size() - 1; depth > 1; depth--) {
-            FilePath parentPath = path.getPrefix(depth);
-            var parent = (DirectoryInode) namespace.resolvePath(parentPath);
-            if (!parent.attributes().getIsImplicit() || !parent.childIds().isEmpty() || hasPolicy(parent)) {
-                return;
-            }
-            pathEditor.deletePath(parentPath, false, null, timeMillis);
+    /** Removes the emptied directory and its emptied ancestors. The deletion of its child has shown that no hold covers them. */
+    private void removeImplicitDirectories(long directoryId, long timeMillis) {
+        int reclaimCount = namespace.getLogFormatVersion() >= LogFormat.VERSION_9 ? 1 : PathEditor.INLINE_RECLAIM_COUNT;
+        DirectoryInode directory = namespace.getDirectory(directoryId);
+        while (directory.parentId() > Inode.ROOT_ID
+                && directory.attributes().getIsImplicit()
+                && directory.childIds().isEmpty()
+                && !hasPolicy(directory)) {
+            directory = namespace.removeEmptyDirectory(directory, reclaimCount, timeMillis);
         }
     }
 

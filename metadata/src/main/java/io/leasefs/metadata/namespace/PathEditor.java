@@ -28,12 +28,14 @@ final class PathEditor {
 
     void makeDirectory(FilePath path, boolean createParents, long timeMillis) throws LeaseFsException {
         Inode existing = namespace.findTarget(path, createParents).inode();
-        if (existing == null) {
-            namespace.createDirectories(path, timeMillis);
-        } else if (!createParents || existing instanceof FileInode) {
+        if (existing != null && (!createParents || existing instanceof FileInode)) {
             throw Namespace.createAlreadyExists(path);
-        } else if (existing instanceof DirectoryInode directory
-                && directory.attributes().getIsImplicit()) {
+        }
+        DirectoryInode directory = namespace.getDirectory(
+                existing == null ? namespace.createDirectories(path, timeMillis) : existing.id());
+        if (namespace.getLogFormatVersion() >= LogFormat.VERSION_9) {
+            namespace.putInode(directory.withExplicit());
+        } else if (directory.attributes().getIsImplicit()) {
             namespace.putInode(directory.withImplicit(false));
         }
     }

@@ -27,6 +27,8 @@ public final class Retention {
     private static final Pattern DATE_PATH_END = Pattern.compile(
             "(?<!\\d)20\\d\\d(?:[-_/.](?:0[1-9]|1[0-2])|[-_/.]?(?:0[1-9]|1[0-2])[-_/.]?[0-3]\\d(?:[-_/.T]?[0-2]\\d)?)$");
 
+    private static final int MAX_DATE_NAME_COUNT = 4;
+
     private final Namespace namespace;
 
     Retention(Namespace namespace) {
@@ -99,14 +101,41 @@ public final class Retention {
     /** Any other empty directory stays, because a writer may expect it. The file's expiry has shown that no hold covers these. */
     private void removeDateDirectories(long directoryId, long timeMillis) {
         DirectoryInode directory = namespace.getDirectory(directoryId);
+        long parentPathLength = directory.childIds().isEmpty() ? measurePathLength(directory.parentId()) : 0;
         while (directory.childIds().isEmpty()
-                && !namespace.getPolicyCounts().containsMark(directory)
-                && DATE_PATH_END.matcher(namespace.describeInode(directory)).find()) {
-            namespace.removeChild(directory, timeMillis);
-            namespace.discardInode(directory);
-            namespace.reclaimInodes(1);
-            directory = namespace.getDirectory(directory.parentId());
+                && !isProtected(directory)
+                && hasDatePath(directory, parentPathLength > FilePath.MAX_PATH_BYTES ? 1 : MAX_DATE_NAME_COUNT)) {
+            directory = namespace.removeEmptyDirectory(directory, 1, timeMillis);
+            parentPathLength -= directory.name().length() + 1;
         }
+    }
+
+    /** An S3 write cannot create a missing bucket, which is any directory in the root. */
+    private boolean isProtected(DirectoryInode directory) {
+        return namespace.getPolicyCounts().containsMark(directory)
+                || directory.attributes().getIsExplicit()
+                || (directory.parentId() == Inode.ROOT_ID && namespace.getLogFormatVersion() >= LogFormat.VERSION_9);
+    }
+
+    /** Examines only the last {@code nameCount} names of the path, so that the cost does not depend on the depth. */
+    private boolean hasDatePath(DirectoryInode directory, int nameCount) {
+        var pathEnd = new StringBuilder();
+        Inode ancestor = directory;
+        for (int count = 0; count < nameCount && ancestor.parentId() > 0; count++) {
+            pathEnd.insert(0, ancestor.name()).insert(0, '/');
+            ancestor = namespace.getInode(ancestor.parentId());
+        }
+        return DATE_PATH_END.matcher(pathEnd).find();
+    }
+
+    private long measurePathLength(long directoryId) {
+        long length = 0;
+        for (long id = directoryId; id > Inode.ROOT_ID; ) {
+            Inode directory = namespace.getInode(id);
+            length += directory.name().length() + 1;
+            id = directory.parentId();
+        }
+        return length;
     }
 
     /** Renames of ancestors can make a path too long for a request. Its deepest directories are then omitted. */

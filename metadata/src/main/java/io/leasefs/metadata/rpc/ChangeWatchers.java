@@ -140,7 +140,12 @@ final class ChangeWatchers {
         long nowNanos = loop.getNanoTime();
         for (int count = watchers.size(); count > 0 && remainingBudget-- > 0 && !watchers.isEmpty(); count--) {
             Watcher watcher = watchers.remove();
-            MetadataResponse response = findResponse(watcher, nowNanos);
+            MetadataResponse response;
+            try {
+                response = findResponse(watcher, nowNanos);
+            } catch (RuntimeException error) {
+                response = Responses.wrapFailure(Responses.convertToFailure(error));
+            }
             if (response == null) {
                 watchers.add(watcher);
             } else {

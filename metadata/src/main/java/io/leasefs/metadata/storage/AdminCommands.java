@@ -124,8 +124,8 @@ public final class AdminCommands {
                         COMMAND_NOT_SET ->
                     throw LeaseFsException.create(ErrorCode.INVALID_ARGUMENT, "the request has no known command");
             }
-        } catch (LeaseFsException error) {
-            callback.accept(Responses.wrapFailure(error.getFailure()));
+        } catch (LeaseFsException | RuntimeException error) {
+            callback.accept(Responses.wrapFailure(Responses.convertToFailure(error)));
         }
     }
 
