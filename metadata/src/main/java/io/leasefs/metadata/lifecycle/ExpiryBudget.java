@@ -13,15 +13,17 @@ import java.util.List;
  * Admits the expired files of one edit to the trash. Retention never evicts, so that a mistaken policy can be undone in
  * full. The expired files of one policy may occupy as many trash entries as remain free. Beyond that limit, each
  * directory below the policy's directory may still use an equal share of that number, so a busy directory does not
- * delay the expiry in the others.
+ * delay the expiry in the others. No file is admitted while the entries of expired files exceed their heap limit.
  */
 final class ExpiryBudget implements AutoCloseable {
     private final Namespace namespace;
     private final TrashUsage usage;
     private final long maxFileCount;
+    private final long maxHeapBytes;
     private final List<TrashEntry> admittedEntries = new ArrayList<>();
 
-    ExpiryBudget(Namespace namespace, long maxFileCount) {
+    ExpiryBudget(Namespace namespace, long maxFileCount, long maxHeapBytes) {
+        this.maxHeapBytes = maxHeapBytes;
         this.namespace = namespace;
         this.usage = namespace.getTrash().getExpiredFiles();
         this.maxFileCount = maxFileCount;
@@ -29,6 +31,9 @@ final class ExpiryBudget implements AutoCloseable {
 
     /** An admitted file counts as if it were in the trash, until {@link #close}. */
     boolean tryAdmitFile(FileInode file, long policyDirectoryId) {
+        if (usage.getEntryHeapBytes() > maxHeapBytes) {
+            return false;
+        }
         var entry = new TrashEntry(
                 file.id(),
                 namespace.describeInode(file),

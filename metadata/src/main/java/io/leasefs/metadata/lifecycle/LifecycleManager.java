@@ -4,6 +4,7 @@ import io.leasefs.metadata.alert.AlertKind;
 import io.leasefs.metadata.alert.Alerts;
 import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.config.TrashSettings;
+import io.leasefs.metadata.namespace.HeapLimits;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.namespace.Namespace;
 import io.leasefs.metadata.namespace.Retention;
@@ -41,6 +42,7 @@ public final class LifecycleManager {
     private final Namespace namespace;
     private final Retention retention;
     private final TrashSettings settings;
+    private final HeapLimits heapLimits;
     private final ExpiryClock clock;
     private final RetentionScanner scanner;
     private final TrashPurger purger;
@@ -52,6 +54,7 @@ public final class LifecycleManager {
             LeaderContext context,
             MetadataState state,
             MetadataSettings settings,
+            HeapLimits heapLimits,
             ExpiryClock clock,
             Supplier<@Nullable ClusterSpace> spaceSupplier) {
         this.context = context;
@@ -59,12 +62,11 @@ public final class LifecycleManager {
         this.namespace = state.getNamespace();
         this.retention = state.getRetention();
         this.settings = settings.trash();
+        this.heapLimits = heapLimits;
         this.clock = clock;
         scanner = new RetentionScanner(namespace);
         purger = new TrashPurger(
-                namespace.getTrash(),
-                settings.trash(),
-                new ShortageEstimator(spaceSupplier, settings.chunkSizeBytes()));
+                state, settings.trash(), heapLimits, new ShortageEstimator(spaceSupplier, settings.chunkSizeBytes()));
     }
 
     /** Runs at each tick of the lease clock, while the leader serves clients. */
@@ -113,9 +115,9 @@ public final class LifecycleManager {
             status.addAlerts(
                     Alerts.createAlert(
                             AlertKind.RETENTION_DELAYED,
-                            "Expired files in %s are kept, because that directory has used its share of trash.max.files."
+                            "Expired files in %s are kept, because that directory has used its share of trash.max.files, or the trash its share of the heap."
                                     .formatted(delayedPath),
-                            "Check the retention periods. Then run `leasefs trash empty`, shorten trash.period, or raise trash.max.files."));
+                            "Check the retention periods. Then run `leasefs trash empty`, shorten trash.period, or raise trash.max.files or the metadata servers' heaps."));
         }
     }
 
@@ -147,7 +149,9 @@ public final class LifecycleManager {
             return;
         }
         List<Long> fileIds;
-        try (var budget = new ExpiryBudget(namespace, settings.maxFileCount())) {
+        long maxHeapBytes =
+                heapLimits.getTrashLimitBytes(state, namespace.getTrash().getExpiredFiles());
+        try (var budget = new ExpiryBudget(namespace, settings.maxFileCount(), maxHeapBytes)) {
             fileIds = scanner.findExpiredFiles(clock.getMillis(), budget);
         }
         if (!fileIds.isEmpty()) {

@@ -2,6 +2,8 @@ package io.leasefs.metadata.lifecycle;
 
 import com.google.common.collect.Iterables;
 import io.leasefs.metadata.config.TrashSettings;
+import io.leasefs.metadata.namespace.HeapLimits;
+import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.namespace.TrashEditor;
 import io.leasefs.metadata.namespace.TrashEntry;
 import io.leasefs.metadata.namespace.TrashIndex;
@@ -18,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Chooses the trash entries to purge: those whose period has ended, and, while the cluster is nearly full or the
- * trash holds too many files, the oldest ones of the directory that has the most in the trash.
+ * trash holds too many files or takes too much heap, the oldest ones of the directory that has the most in the trash.
  */
 final class TrashPurger {
     private static final Logger LOG = LoggerFactory.getLogger(TrashPurger.class);
@@ -32,7 +34,9 @@ final class TrashPurger {
     private static final long SPACE_CHECK_INTERVAL_MILLIS = 500;
     private static final long WARNING_INTERVAL_MILLIS = Duration.ofHours(1).toMillis();
 
+    private final MetadataState state;
     private final TrashIndex trash;
+    private final HeapLimits heapLimits;
     private final TrashSettings settings;
     private final ShortageEstimator estimator;
     private long shortageBytes;
@@ -41,8 +45,10 @@ final class TrashPurger {
     private long evictedEntryCount;
     private long nextWarningMillis;
 
-    TrashPurger(TrashIndex trash, TrashSettings settings, ShortageEstimator estimator) {
-        this.trash = trash;
+    TrashPurger(MetadataState state, TrashSettings settings, HeapLimits heapLimits, ShortageEstimator estimator) {
+        this.state = state;
+        this.trash = state.getNamespace().getTrash();
+        this.heapLimits = heapLimits;
         this.settings = settings;
         this.estimator = estimator;
     }
@@ -70,7 +76,7 @@ final class TrashPurger {
         if (!entryIds.isEmpty()) {
             return entryIds;
         }
-        return shortageBytes > 0 ? evictForSpace(clockMillis) : evictForFileCount(clockMillis);
+        return shortageBytes > 0 ? evictForSpace(clockMillis) : evictDeletedFiles(clockMillis);
     }
 
     private List<Long> evictForSpace(long clockMillis) {
@@ -81,17 +87,20 @@ final class TrashPurger {
     }
 
     /** The largest tree is not counted, so that one mistaken {@code rm -r} of any size can be undone. */
-    private List<Long> evictForFileCount(long clockMillis) {
+    private List<Long> evictDeletedFiles(long clockMillis) {
         TrashUsage usage = trash.getDeletedInodes();
-        if (usage.getTotalWeight() <= settings.maxFileCount()) {
+        long limitBytes = heapLimits.getTrashLimitBytes(state, usage);
+        BooleanSupplier needsEviction =
+                () -> usage.getTotalWeight() > settings.maxFileCount() || usage.getEntryHeapBytes() > limitBytes;
+        if (!needsEviction.getAsBoolean()) {
             return List.of();
         }
         List<TrashEntry> exemptTrees = trash.listLargestTreeCandidates();
         exemptTrees.forEach(usage::removeEntry);
-        List<Long> entryIds = chooseEvictions(
-                usage,
-                () -> usage.getTotalWeight() > settings.maxFileCount(),
-                _ -> recordEviction(clockMillis, "the trash exceeded trash.max.files"));
+        boolean exceedsHeapLimit = usage.getEntryHeapBytes() > limitBytes;
+        String cause =
+                exceedsHeapLimit ? "the trash exceeded its share of the heap" : "the trash exceeded trash.max.files";
+        List<Long> entryIds = chooseEvictions(usage, needsEviction, _ -> recordEviction(clockMillis, cause));
         exemptTrees.forEach(usage::addEntry);
         return entryIds;
     }

@@ -85,7 +85,7 @@ final class FeedEditor implements StateListener {
             case CLAIM -> claimFeed(name, sessionId, edit.getClaim());
             case JOIN_FILE_ID -> joinFeed(name, sessionId, edit.getJoinFileId());
             case INTERRUPTED_FILE_ID -> markInterrupted(name, sessionId, edit.getInterruptedFileId());
-            case REPORT -> reports.applyReport(name, sessionId, edit.getReport());
+            case REPORT -> reports.applyReport(name, sessionId, edit.getReport(), timeMillis);
             case DISMISS -> {
                 return FeedResult.newBuilder()
                         .setDismissedCount(dismissFeeds(FilePath.parse(name)))

@@ -20,7 +20,7 @@ final class FeedReports {
         this.namespace = namespace;
     }
 
-    void applyReport(String name, long sessionId, FeedReport report) throws LeaseFsException {
+    void applyReport(String name, long sessionId, FeedReport report, long timeMillis) throws LeaseFsException {
         FeedRecord.Builder feed = resolveFeed(name, sessionId, report).toBuilder();
         switch (report.getOperationCase()) {
             case SOURCE_ENDED -> feed.setHasSourceEnded(report.getSourceEnded());
@@ -32,6 +32,11 @@ final class FeedReports {
             case CLEAR_ALERT -> removeAlert(feed, report.getClearAlert());
             case OPERATION_NOT_SET ->
                 throw LeaseFsException.create(INVALID_ARGUMENT, "the report has no known operation");
+        }
+        if (report.hasRaiseAlert() && namespace.getLogFormatVersion() >= LogFormat.VERSION_9) {
+            // This may forget the feed itself, which is then stored again.
+            feeds.removeEndedFeeds(timeMillis);
+            feeds.checkNotFull();
         }
         feeds.putFeed(feed.build());
     }

@@ -102,14 +102,34 @@ public final class FeedTable {
                 .takeWhile(feed -> feed.getGroupName().equals(groupName));
     }
 
-    /** Makes room for another file in the feed {@code name}. */
-    void reserveCapacity(String name, long timeMillis) throws LeaseFsException {
+    /** Estimates the heap of a feed whose record has {@code serializedBytes}. A string may take two bytes per ASCII character. */
+    public static long estimateHeapBytes(int serializedBytes) {
+        return 2L * (serializedBytes + OVERHEAD_BYTES_PER_FEED);
+    }
+
+    long getEstimatedHeapBytes() {
+        return 2 * chargedBytes;
+    }
+
+    /** Forgets the ended feeds that are due, and further ones while the table is full. */
+    void removeEndedFeeds(long timeMillis) {
         while (!endedFeeds.isEmpty() && (chargedBytes > MAX_BYTES || getRemovalTime(endedFeeds.first()) < timeMillis)) {
             removeFeed(endedFeeds.first().getName());
         }
-        FeedRecord feed = feedsByName.get(name);
-        if (feed == null && chargedBytes > MAX_BYTES) {
+    }
+
+    void checkNotFull() throws LeaseFsException {
+        if (chargedBytes > MAX_BYTES) {
             throw LeaseFsException.create(NO_SPACE, "the table of feeds has reached its limit of %d bytes", MAX_BYTES);
+        }
+    }
+
+    /** Makes room for another file in the feed {@code name}. */
+    void reserveCapacity(String name, long timeMillis) throws LeaseFsException {
+        removeEndedFeeds(timeMillis);
+        FeedRecord feed = feedsByName.get(name);
+        if (feed == null) {
+            checkNotFull();
         }
         if (feed != null && feed.getOpenFileIdsCount() >= MAX_OPEN_FILES_PER_FEED) {
             throw LeaseFsException.create(NO_SPACE, "feed %s has %d open files", name, MAX_OPEN_FILES_PER_FEED);

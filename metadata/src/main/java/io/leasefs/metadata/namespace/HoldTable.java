@@ -19,6 +19,9 @@ import java.util.Iterator;
  * token deletes, replaces, moves or reopens them, and they do not expire. Open files and new ones are still written.
  */
 public final class HoldTable {
+    /** The heap of a hold with the longest reason. */
+    public static final long HOLD_BYTES = 700;
+
     /** With {@link #MAX_REASON_LENGTH}, it bounds the holds in an image's first block to about 150 MB. */
     private static final int MAX_HOLD_COUNT = 200_000;
 
@@ -122,6 +125,10 @@ public final class HoldTable {
                 "inode %s has two holds, or is deleted",
                 hold.getInodeId());
         counts.addMarks(hold.getInodeId(), 1);
+    }
+
+    long getEstimatedHeapBytes() {
+        return HOLD_BYTES * holdsByInodeId.size() + counts.getEstimatedHeapBytes();
     }
 
     Collection<HoldRecord> getHolds() {

@@ -37,6 +37,7 @@ public final class IngestTable {
     private static final int MAX_BYTES = 64 << 20;
 
     private static final int OVERHEAD_BYTES_PER_FEED = 240;
+    private static final long ASSIGNMENT_BYTES = 400;
 
     private final NavigableMap<String, IngestFeed> feedsByDirectory = new TreeMap<>();
     private final Namespace namespace;
@@ -76,6 +77,15 @@ public final class IngestTable {
         }
         return (startAfterDirectory.compareTo(firstDirectory) < 0 ? feeds : feeds.tailMap(startAfterDirectory, false))
                 .values();
+    }
+
+    /** Estimates the heap of a feed with {@code definition} and an assignment. */
+    public static long estimateHeapBytes(FeedDefinition definition) {
+        return 2L * (definition.getSerializedSize() + OVERHEAD_BYTES_PER_FEED) + ASSIGNMENT_BYTES;
+    }
+
+    long getEstimatedHeapBytes() {
+        return 2 * chargedBytes + ASSIGNMENT_BYTES * feedsByDirectory.size();
     }
 
     /** Refuses the claim of a server that the log has replaced as the writer, so that it cannot fence its successor. */

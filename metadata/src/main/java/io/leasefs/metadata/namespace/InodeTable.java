@@ -2,6 +2,8 @@ package io.leasefs.metadata.namespace;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Utf8;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -24,7 +26,14 @@ final class InodeTable {
     private static final int PAGE_SIZE = 1 << PAGE_SHIFT;
     private static final long PAGE_BYTES = 320;
     private static final long CHUNK_BYTES = 12;
+    private static final long OPEN_CHUNK_BYTES = 160;
     private static final long OBJECT_RECORD_BYTES = 100;
+
+    /** The record of a multipart upload and its index entries. */
+    private static final long UPLOAD_BYTES = 400;
+
+    /** A slot of 16 bytes, in a hash table that may be filled to less than a fifth. */
+    private static final long PENDING_SUM_BYTES = 96;
 
     private final Long2ObjectOpenHashMap<Page> pages = new Long2ObjectOpenHashMap<>();
     private long snapshotCount;
@@ -46,18 +55,29 @@ final class InodeTable {
     }
 
     private static long estimateHeapBytes(Inode inode) {
-        return Namespace.estimateHeapBytes(1, inode.name().length())
-                + switch (inode) {
-                    case FileInode file -> CHUNK_BYTES * file.chunkCount() + estimatePublicationBytes(file);
-                    case DirectoryInode directory ->
-                        directory.attributes().hasMultipartUpload()
-                                ? ObjectEditor.estimateHeapBytes(directory
-                                        .attributes()
-                                        .getMultipartUpload()
-                                        .getAttributes())
-                                : 0;
-                    case TrashEntry _ -> 0;
-                };
+        long linkBytes = Namespace.estimateHeapBytes(1, Utf8.encodedLength(inode.name()));
+        return switch (inode) {
+            case FileInode file ->
+                linkBytes + CHUNK_BYTES * file.chunkCount() + estimateLeaseBytes(file) + estimatePublicationBytes(file);
+            case DirectoryInode directory ->
+                linkBytes + (directory.attributes().hasMultipartUpload() ? estimateUploadBytes(directory) : 0);
+            case TrashEntry _ -> TrashEntry.HEAP_BYTES;
+        };
+    }
+
+    /** The first byte of a part adds a sum for each ancestor to {@link Quotas} and cannot be refused, so those count in advance. */
+    private static long estimateUploadBytes(DirectoryInode upload) {
+        return UPLOAD_BYTES
+                + PENDING_SUM_BYTES * CharMatcher.is('/').countIn(upload.name())
+                + ObjectEditor.estimateHeapBytes(
+                        MultipartUploads.getRecord(upload).getAttributes());
+    }
+
+    private static long estimateLeaseBytes(FileInode file) {
+        return file.lease() == null
+                ? 0
+                : Lease.HEAP_BYTES
+                        + OPEN_CHUNK_BYTES * file.lease().openChunks().size();
     }
 
     /** A close that publishes a file creates its missing parents and cannot be refused, so they count in advance. */

@@ -23,6 +23,9 @@ public record Lease(
         @Nullable SalvageRecord salvage) {
     public static final long NO_SESSION_ID = 0;
 
+    /** A lease without chunks, with its elements in the indexes of open files. */
+    public static final long HEAP_BYTES = 200;
+
     Lease(long sessionId, ImmutableList<AddChunk> openChunks, @Nullable CreateFile publication) {
         this(sessionId, openChunks, publication, 0, null);
     }

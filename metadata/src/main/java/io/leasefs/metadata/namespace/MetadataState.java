@@ -200,6 +200,14 @@ public final class MetadataState {
         return namespace;
     }
 
+    /**
+     * Estimates the heap of all that edits can enlarge. The change log and the refused creations have fixed limits, and the
+     * sessions have their own.
+     */
+    public long getEstimatedHeapBytes() {
+        return namespace.getEstimatedHeapBytes() + feeds.getEstimatedHeapBytes() + ingestTable.getEstimatedHeapBytes();
+    }
+
     public FileEditor getFileEditor() {
         return fileEditor;
     }

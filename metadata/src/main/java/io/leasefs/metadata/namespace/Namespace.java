@@ -8,6 +8,7 @@ import static io.leasefs.protocol.wire.ErrorCode.PRECONDITION_FAILED;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Utf8;
 import com.google.common.collect.Iterators;
 import com.google.common.primitives.Longs;
 import io.leasefs.protocol.FilePath;
@@ -265,18 +266,21 @@ public final class Namespace {
         inodes.putInode(markChanged(getDirectory(Inode.ROOT_ID), timeMillis));
     }
 
-    public long getEstimatedHeapBytes() {
-        return inodes.getEstimatedHeapBytes();
+    long getEstimatedHeapBytes() {
+        return inodes.getEstimatedHeapBytes()
+                + trash.getEstimatedHeapBytes()
+                + holds.getEstimatedHeapBytes()
+                + policyCounts.getEstimatedHeapBytes();
     }
 
-    /** Estimates the heap of inodes without chunks, whose names have {@code nameLength} characters in total. */
+    /** Estimates the heap of inodes without chunks, whose names have {@code nameLength} bytes of UTF-8 in total. */
     public static long estimateHeapBytes(int inodeCount, int nameLength) {
         return 280L * inodeCount + 3L * nameLength;
     }
 
     /** Estimates the heap of {@code path} if each of its components is new. */
     public static long estimatePathBytes(String path) {
-        return estimateHeapBytes(CharMatcher.is('/').countIn(path), path.length());
+        return estimateHeapBytes(CharMatcher.is('/').countIn(path), Utf8.encodedLength(path));
     }
 
     public long getFileCount() {

@@ -65,7 +65,7 @@ final class NamespaceLoader {
                         directory.retentionMillis(),
                         directory.attributes(),
                         getIndex(directory.id())));
-            case TrashEntry entry -> namespace.putTrashEntry(entry);
+            case TrashEntry entry -> namespace.putTrashEntry(shareName(entry));
         }
         if (namespace.getInode(inode.id()) instanceof DirectoryInode directory
                 && directory.attributes().hasMultipartUpload()) {
@@ -100,6 +100,12 @@ final class NamespaceLoader {
         for (long id = 0; (id = namespace.findPolicyDirectoryIdAfter(id)) != 0; ) {
             namespace.getPolicyCounts().addMarks(id, 1);
         }
+    }
+
+    /** The content has a lower id, so it has been loaded. */
+    private TrashEntry shareName(TrashEntry entry) {
+        Inode content = namespace.findInode(entry.contentId());
+        return content != null && content.name().equals(entry.name()) ? entry.withName(content.name()) : entry;
     }
 
     private DirectoryIndex getIndex(long directoryId) {

@@ -8,11 +8,17 @@ import java.util.function.LongFunction;
  * inodes and their ancestors take memory. It is derived from the inodes, and is not part of an image.
  */
 final class SubtreeCounts {
+    private static final long COUNT_BYTES = 32;
+
     private final Long2IntOpenHashMap countsByInodeId = new Long2IntOpenHashMap();
     private final LongFunction<Inode> inodeLookup;
 
     SubtreeCounts(LongFunction<Inode> inodeLookup) {
         this.inodeLookup = inodeLookup;
+    }
+
+    long getEstimatedHeapBytes() {
+        return COUNT_BYTES * countsByInodeId.size();
     }
 
     boolean isEmpty() {

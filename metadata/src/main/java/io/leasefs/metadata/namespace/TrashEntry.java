@@ -1,5 +1,6 @@
 package io.leasefs.metadata.namespace;
 
+import com.google.common.base.Utf8;
 import io.leasefs.metadata.wire.TreeSize;
 import io.leasefs.protocol.wire.DeletionCause;
 
@@ -21,6 +22,14 @@ public record TrashEntry(
         TreeSize size)
         implements Inode {
 
+    /** An entry with its size and its elements in the indexes. Its content has the same path string, and counts that. */
+    static final long HEAP_BYTES = 400;
+
+    /** Estimates what a file's move to the trash adds to the heap, without the nodes of {@link TrashUsage}. */
+    static long estimateHeapBytes(String path) {
+        return HEAP_BYTES + Namespace.estimateHeapBytes(0, Utf8.encodedLength(path));
+    }
+
     @Override
     public long parentId() {
         return NO_PARENT_ID;
@@ -29,6 +38,10 @@ public record TrashEntry(
     @Override
     public Inode withLink(long parentId, String name) {
         throw new IllegalStateException("trash entry " + id + " cannot be linked into a directory");
+    }
+
+    TrashEntry withName(String name) {
+        return new TrashEntry(id, name, modificationTimeMillis, contentId, deletionClockMillis, cause, size);
     }
 
     TrashEntry withSize(TreeSize size) {

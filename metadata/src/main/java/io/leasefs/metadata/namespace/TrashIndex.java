@@ -125,6 +125,11 @@ public final class TrashIndex {
         return entry != null && entry.cause() == DeletionCause.OVERWRITTEN ? entry.name() : null;
     }
 
+    /** The entries themselves are counted as inodes. */
+    long getEstimatedHeapBytes() {
+        return deletedInodes.getNodeHeapBytes() + expiredFiles.getNodeHeapBytes() + bytes.getNodeHeapBytes();
+    }
+
     boolean isOverwritten(long contentId) {
         return overwrittenContentIds.contains(contentId);
     }

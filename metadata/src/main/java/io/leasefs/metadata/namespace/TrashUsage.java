@@ -1,7 +1,6 @@
 package io.leasefs.metadata.namespace;
 
 import com.google.common.base.Strings;
-import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -13,17 +12,23 @@ import java.util.function.ToLongFunction;
 /**
  * Sums a weight of trash entries by original directory and by its ancestors, so that the directory that fills the
  * trash is the one that loses entries. A chain of directories with one child each is a single node, so an entry costs at
- * most three nodes at any depth. An update costs O(log n) for each ancestor that has several children.
+ * most two nodes at any depth, and no copy of its path. An update costs O(log n) for each ancestor that has several children.
  */
 public final class TrashUsage {
     /** The name of the child that holds a directory's own entries. No path component is empty. */
     private static final String OWN_ENTRIES = "";
 
+    /** A node with its collections and its entries in those of its parent, without the characters of its name. */
+    private static final long NODE_BYTES = 300;
+
     private static final Comparator<Node> WEIGHT_ORDER =
             Comparator.<Node>comparingLong(node -> node.weight).thenComparing(node -> node.name);
+    private static final Comparator<TrashEntry> AGE_ORDER = Comparator.comparingLong(TrashEntry::id);
 
     private final ToLongFunction<TrashEntry> weigher;
-    private final Node root = new Node("/", 1);
+    private final Branch root = new Branch("/", 1);
+    private long nodeBytes;
+    private long entryBytes;
 
     /** An entry of weight 0 is left out. */
     TrashUsage(ToLongFunction<TrashEntry> weigher) {
@@ -32,6 +37,18 @@ public final class TrashUsage {
 
     public long getTotalWeight() {
         return root.weight;
+    }
+
+    /**
+     * Estimates the heap that the counted entries take in addition to their files and directories. They have similar nodes in
+     * {@link TrashIndex#getBytes}.
+     */
+    public long getEntryHeapBytes() {
+        return entryBytes + 2 * nodeBytes;
+    }
+
+    long getNodeHeapBytes() {
+        return nodeBytes;
     }
 
     /**
@@ -45,19 +62,22 @@ public final class TrashUsage {
         double share = (double) treeShare;
         for (Node node = root; ; ) {
             int commonLength = node.findCommonLength(directory);
-            boolean hasDiverged = commonLength < node.pathLength;
-            Node child = hasDiverged ? null : node.childrenByName.get(node.getChildName(directory));
+            int childCount = 1;
+            Node child = null;
+            if (commonLength == node.pathLength && node instanceof Branch branch) {
+                childCount = branch.childrenByName.size();
+                child = branch.childrenByName.get(branch.getChildName(directory, directory.length()));
+            } else if (commonLength == node.pathLength && commonLength == directory.length()) {
+                return node.weight < share;
+            }
             if (commonLength >= treeLength) {
                 if (node.weight < share) {
                     return true;
                 }
-                share /= (hasDiverged ? 1 : node.childrenByName.size()) + (child == null ? 1 : 0);
+                share /= childCount + (child == null ? 1 : 0);
             }
             if (child == null) {
                 return share >= 1;
-            }
-            if (child.name.equals(OWN_ENTRIES)) {
-                return child.weight < share;
             }
             node = child;
         }
@@ -66,10 +86,10 @@ public final class TrashUsage {
     /** Descends to the heaviest child at each level, and returns the id of the oldest entry there, or 0 without one. */
     public long findEntryIdToEvict() {
         Node node = root;
-        while (!node.childrenByWeight.isEmpty()) {
-            node = node.childrenByWeight.last();
+        while (node instanceof Branch branch && !branch.childrenByWeight.isEmpty()) {
+            node = branch.childrenByWeight.last();
         }
-        return node.entryIds.isEmpty() ? 0 : node.entryIds.firstLong();
+        return node instanceof Leaf leaf ? leaf.entries.first().id() : 0;
     }
 
     /** Counts an entry that is not counted. */
@@ -86,39 +106,85 @@ public final class TrashUsage {
         if (delta == 0) {
             return;
         }
+        entryBytes += Long.signum(delta) * TrashEntry.estimateHeapBytes(entry.name());
         String directory = getDirectory(entry);
         // A node's weight is its key in the parent, so the nodes on the way are detached while it changes.
-        Deque<Node> ancestors = new ArrayDeque<>();
+        Deque<Branch> ancestors = new ArrayDeque<>();
         Node node = root;
-        for (boolean isLeaf = false; !isLeaf; ) {
-            ancestors.push(node);
-            isLeaf = node.pathLength == directory.length();
-            node = node.detachChild(directory);
+        while (node instanceof Branch branch) {
+            ancestors.push(branch);
+            node = findOrCreateChild(branch, directory);
         }
+        TreeSet<TrashEntry> entries = ((Leaf) node).entries;
         if (delta > 0) {
-            node.entryIds.add(entry.id());
+            entries.add(entry);
         } else {
-            node.entryIds.remove(entry.id());
+            entries.remove(entry);
         }
+        node.path = entries.isEmpty() ? directory : entries.first().name();
         node.weight += delta;
-        for (Node parent : ancestors) {
+        for (Branch parent : ancestors) {
             parent.weight += delta;
-            parent.attachChild(node);
+            attachChild(parent, node);
+            if (!parent.childrenByWeight.isEmpty()) {
+                parent.path = parent.childrenByWeight.first().path;
+            }
             node = parent;
         }
+    }
+
+    /**
+     * Returns the detached child on the way to the entries of {@code directory}. It splits a chain of directories that
+     * diverges from the path to {@code directory}.
+     */
+    private Node findOrCreateChild(Branch parent, String directory) {
+        Node child = parent.childrenByName.get(parent.getChildName(directory, directory.length()));
+        if (child == null) {
+            return new Leaf(directory);
+        }
+        detachChild(parent, child);
+        int commonLength = child.findCommonLength(directory);
+        if (commonLength == child.pathLength && (child instanceof Branch || commonLength == directory.length())) {
+            return child;
+        }
+        var branch = new Branch(directory, commonLength);
+        branch.weight = child.weight;
+        attachChild(branch, child);
+        return branch;
+    }
+
+    private void detachChild(Branch parent, Node child) {
+        parent.childrenByName.remove(child.name);
+        parent.childrenByWeight.remove(child);
+        nodeBytes -= child.estimateHeapBytes();
+    }
+
+    /** Drops a node without weight, and replaces one that has a single child with that child. */
+    private void attachChild(Branch parent, Node node) {
+        if (node.weight == 0) {
+            return;
+        }
+        Node child = node;
+        if (node instanceof Branch branch && branch.childrenByName.size() == 1) {
+            child = branch.childrenByWeight.first();
+            detachChild(branch, child);
+        }
+        child.name = parent.getChildName(child.path, child.pathLength);
+        parent.childrenByName.put(child.name, child);
+        parent.childrenByWeight.add(child);
+        nodeBytes += child.estimateHeapBytes();
     }
 
     private static String getDirectory(TrashEntry entry) {
         return entry.name().substring(0, entry.name().lastIndexOf('/') + 1);
     }
 
-    /** The directory {@code path.substring(0, pathLength)}, which ends with a slash, or the own entries of that directory. */
-    private static final class Node {
-        final String path;
+    /** The directory {@code path.substring(0, pathLength)}, which ends with a slash. */
+    private abstract static sealed class Node {
         final int pathLength;
-        final Map<String, Node> childrenByName = new TreeMap<>();
-        final TreeSet<Node> childrenByWeight = new TreeSet<>(WEIGHT_ORDER);
-        final LongAVLTreeSet entryIds = new LongAVLTreeSet();
+
+        /** Between updates it is the path of a counted entry, so that a node keeps no other string alive. */
+        String path;
 
         /** The first path component below the parent. */
         String name = OWN_ENTRIES;
@@ -130,6 +196,10 @@ public final class TrashUsage {
             this.pathLength = pathLength;
         }
 
+        long estimateHeapBytes() {
+            return NODE_BYTES + 2L * name.length();
+        }
+
         /** Returns the path length of the deepest directory that contains both this one and {@code directory}. */
         int findCommonLength(String directory) {
             if (path.regionMatches(0, directory, 0, pathLength)) {
@@ -137,44 +207,31 @@ public final class TrashUsage {
             }
             return Strings.commonPrefix(path, directory).lastIndexOf('/') + 1;
         }
+    }
 
-        /** {@code directory} must be this one or a descendant. */
-        String getChildName(String directory) {
-            return directory.length() == pathLength
+    /** The own entries of a directory. */
+    private static final class Leaf extends Node {
+        final TreeSet<TrashEntry> entries = new TreeSet<>(AGE_ORDER);
+
+        Leaf(String directory) {
+            super(directory, directory.length());
+        }
+    }
+
+    /** The root, or a directory with several children. */
+    private static final class Branch extends Node {
+        final Map<String, Node> childrenByName = new TreeMap<>();
+        final TreeSet<Node> childrenByWeight = new TreeSet<>(WEIGHT_ORDER);
+
+        Branch(String path, int pathLength) {
+            super(path, pathLength);
+        }
+
+        /** The first {@code directoryLength} characters of {@code descendantPath} must be this directory or one below it. */
+        String getChildName(String descendantPath, int directoryLength) {
+            return directoryLength == pathLength
                     ? OWN_ENTRIES
-                    : directory.substring(pathLength, directory.indexOf('/', pathLength));
-        }
-
-        /**
-         * Removes or creates the child on the way to the own entries of {@code directory}. It splits a chain of
-         * directories that diverges from the path to {@code directory}.
-         */
-        Node detachChild(String directory) {
-            Node child = childrenByName.remove(getChildName(directory));
-            if (child == null) {
-                return new Node(directory, directory.length());
-            }
-            childrenByWeight.remove(child);
-            int commonLength = child.findCommonLength(directory);
-            if (commonLength == child.pathLength) {
-                return child;
-            }
-            var branch = new Node(directory, commonLength);
-            branch.weight = child.weight;
-            branch.attachChild(child);
-            return branch;
-        }
-
-        /** Drops a child without weight, and skips one that only leads to a single subdirectory. */
-        void attachChild(Node node) {
-            if (node.weight == 0) {
-                return;
-            }
-            boolean isChain = node.childrenByName.size() == 1 && !node.childrenByName.containsKey(OWN_ENTRIES);
-            Node child = isChain ? node.childrenByWeight.first() : node;
-            child.name = child.pathLength == pathLength ? OWN_ENTRIES : getChildName(child.path);
-            childrenByName.put(child.name, child);
-            childrenByWeight.add(child);
+                    : descendantPath.substring(pathLength, descendantPath.indexOf('/', pathLength));
         }
     }
 }

@@ -13,6 +13,7 @@ import io.leasefs.metadata.log.EditLog;
 import io.leasefs.metadata.log.ReadBatcher;
 import io.leasefs.metadata.log.Responses;
 import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.namespace.HeapLimits;
 import io.leasefs.metadata.namespace.Lease;
 import io.leasefs.metadata.namespace.LogFormat;
 import io.leasefs.metadata.namespace.MetadataState;
@@ -78,14 +79,16 @@ public final class Leader implements LeaderContext {
         leaseClock = new LeaseClock(loop, readBatcher);
         sessionMonitor = new SessionMonitor(state.getSessions(), leaseClock, editBatcher, settings.leaseTimeout());
         var epochSteps = new EpochSteps(state, editBatcher, loop.getRandom());
+        var heapLimits = new HeapLimits(Runtime.getRuntime().maxMemory());
         // An eviction frees no space while replicas cannot be deleted, so each round would see the same shortage.
         lifecycle = new LifecycleManager(
                 this,
                 state,
                 settings,
+                heapLimits,
                 expiryClock,
                 () -> storage.getLeader().getRepair().canDeleteReplicas() ? storage.measureSpace() : null);
-        namespaceBudget = new NamespaceBudget(state, Runtime.getRuntime().maxMemory(), this::isRetriedEdit);
+        namespaceBudget = new NamespaceBudget(state, heapLimits.maxHeapBytes(), this::isRetriedEdit);
         ingest = new IngestManager(loop, this, state.getIngestTable());
         watchers = new ChangeWatchers(loop, state);
         requestHandler = new RequestHandler(

@@ -5,13 +5,11 @@ import io.leasefs.metadata.access.AccessPolicy;
 import io.leasefs.metadata.alert.AlertKind;
 import io.leasefs.metadata.alert.Alerts;
 import io.leasefs.metadata.log.Responses;
+import io.leasefs.metadata.namespace.HeapLimits;
 import io.leasefs.metadata.namespace.MetadataState;
-import io.leasefs.metadata.namespace.Namespace;
-import io.leasefs.metadata.namespace.ObjectEditor;
 import io.leasefs.metadata.namespace.SessionTable;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ClusterStatus;
-import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
@@ -24,12 +22,6 @@ import java.util.function.Predicate;
  * replay. Only the leader decides, before it logs an edit, so members with other heaps apply the same edits.
  */
 final class NamespaceBudget {
-    private static final long RESERVED_HEAP_BYTES = 128 << 20;
-    private static final double NAME_LIMIT_FRACTION = 0.6;
-
-    /** Beyond the name limit, open recordings still get chunks up to this one, and each token gets a share of the difference. */
-    private static final double HARD_LIMIT_FRACTION = 0.7;
-
     private static final int SHARE_COUNT = 64;
 
     /** The share of the heap for the responses that the sessions of one token keep for retries. */
@@ -44,7 +36,7 @@ final class NamespaceBudget {
             "Delete files or directories with `leasefs rm --permanent` or `leasefs trash empty`, or give every metadata server a larger heap.";
 
     private final MetadataState state;
-    private final Namespace namespace;
+    private final HeapLimits limits;
     private final SessionTable sessions;
     private final Predicate<MetadataRequest> isRetriedEdit;
     private final long responseLimitBytes;
@@ -59,13 +51,12 @@ final class NamespaceBudget {
 
     NamespaceBudget(MetadataState state, long maxHeapBytes, Predicate<MetadataRequest> isRetriedEdit) {
         this.state = state;
-        this.namespace = state.getNamespace();
+        this.limits = new HeapLimits(maxHeapBytes);
         this.sessions = state.getSessions();
         this.isRetriedEdit = isRetriedEdit;
         responseLimitBytes = (long) (RESPONSE_LIMIT_FRACTION * maxHeapBytes);
-        long usableBytes = Math.max(maxHeapBytes / 2, maxHeapBytes - RESERVED_HEAP_BYTES);
-        nameLimitBytes = (long) (NAME_LIMIT_FRACTION * usableBytes);
-        hardLimitBytes = (long) (HARD_LIMIT_FRACTION * usableBytes);
+        nameLimitBytes = limits.getNameLimitBytes();
+        hardLimitBytes = limits.getHardLimitBytes();
     }
 
     /** Answers {@code request} with a refusal, or passes {@code handler} the callback that must get its response. */
@@ -73,15 +64,24 @@ final class NamespaceBudget {
             MetadataRequest request,
             Consumer<MetadataResponse> callback,
             Consumer<Consumer<MetadataResponse>> handler) {
-        long growthBytes = estimateGrowthBytes(request.getEdit());
-        long usedBytes = namespace.getEstimatedHeapBytes();
+        EditGrowth growth = EditGrowth.estimateGrowth(state, request.getEdit());
+        long growthBytes = growth.byteCount();
+        long usedBytes = state.getEstimatedHeapBytes();
+        boolean isChunkGrowth =
+                request.hasAllocate() || (request.getEdit().hasAddChunks() && usedBytes >= limits.getChunkLimitBytes());
         long limitBytes = usedBytes < nameLimitBytes ? nameLimitBytes : hardLimitBytes;
         if (usedBytes < nameLimitBytes) {
             addedBytesByTokenHash.clear();
         }
         if (sessions.exceedsResponseLimit(request.getEdit(), responseLimitBytes)) {
             callback.accept(TOO_MANY_RESPONSES);
-        } else if ((growthBytes == 0 && !request.hasAllocate())
+        } else if (growth.mayAddTrashEntry() && limits.isTrashOverfull(state) && !isRetriedEdit.test(request)) {
+            // Without evictions, a retry would not succeed.
+            callback.accept(Responses.wrapFailure(LeaseFsException.createFailure(
+                    state.getMaintenance().getIsExpirySuspended() ? ErrorCode.NO_SPACE : ErrorCode.UNAVAILABLE,
+                    "the trash has exceeded its share of the metadata leader's heap. %s",
+                    REMEDY)));
+        } else if ((growthBytes == 0 && !isChunkGrowth)
                 || (usedBytes >= nameLimitBytes && isRetriedEdit.test(request))) {
             handler.accept(callback);
         } else if (usedBytes >= hardLimitBytes
@@ -105,7 +105,7 @@ final class NamespaceBudget {
     }
 
     void addAlerts(ClusterStatus.Builder status) {
-        if (namespace.getEstimatedHeapBytes() >= nameLimitBytes) {
+        if (state.getEstimatedHeapBytes() >= nameLimitBytes) {
             status.addAlerts(Alerts.createAlert(
                     AlertKind.NAMESPACE_FULL,
                     "Tokens can create only a few more files: " + describeUsage() + ".",
@@ -115,27 +115,6 @@ final class NamespaceBudget {
 
     private String describeUsage() {
         return "the namespace takes about %d MiB of the metadata leader's heap, and its limit is %d MiB"
-                .formatted(namespace.getEstimatedHeapBytes() >> 20, nameLimitBytes >> 20);
-    }
-
-    private static long estimateGrowthBytes(EditRequest edit) {
-        return switch (edit.getOperationCase()) {
-            case CREATE ->
-                Namespace.estimatePathBytes(edit.getCreate().getPath())
-                        + ObjectEditor.estimateHeapBytes(
-                                edit.getCreate().getObject().getAttributes());
-            case OBJECT ->
-                edit.getObject().hasStartUpload() || edit.getObject().hasPutDirectory()
-                        ? Namespace.estimatePathBytes(edit.getObject().getPath())
-                                + ObjectEditor.estimateHeapBytes(
-                                        edit.getObject().getStartUpload())
-                        : 0;
-            case MAKE_DIRECTORY ->
-                Namespace.estimatePathBytes(edit.getMakeDirectory().getPath());
-            case RESTORE -> Namespace.estimatePathBytes(edit.getRestore().getTargetPath());
-            case RENAME ->
-                Namespace.estimateHeapBytes(0, edit.getRename().getTargetPath().length());
-            default -> 0;
-        };
+                .formatted(state.getEstimatedHeapBytes() >> 20, nameLimitBytes >> 20);
     }
 }

@@ -47,7 +47,7 @@ class RetentionScannerTest {
         List<Long> fileIds = new ArrayList<>();
         int maxBatchSize = 0;
         for (int callIndex = 0; callIndex < 1000 && fileIds.size() < FILE_COUNT; callIndex++) {
-            try (var budget = new ExpiryBudget(namespace, 1_000_000)) {
+            try (var budget = new ExpiryBudget(namespace, 1_000_000, Long.MAX_VALUE)) {
                 List<Long> batch = scanner.findExpiredFiles(1_000_000, budget);
                 maxBatchSize = Math.max(maxBatchSize, batch.size());
                 fileIds.addAll(batch);

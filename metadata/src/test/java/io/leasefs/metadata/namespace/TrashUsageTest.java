@@ -55,6 +55,8 @@ class TrashUsageTest {
             }
             assertThat(usage.findEntryIdToEvict()).isEqualTo(findEntryIdToEvict(entries, "/"));
         }
+        entries.forEach(usage::removeEntry);
+        assertThat(usage.getEntryHeapBytes()).isZero();
     }
 
     private static long findEntryIdToEvict(List<TrashEntry> entries, String directory) {

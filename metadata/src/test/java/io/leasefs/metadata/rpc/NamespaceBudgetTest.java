@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.metadata.namespace.StateDriver;
 import io.leasefs.metadata.wire.Edit;
+import io.leasefs.protocol.wire.AddChunks;
+import io.leasefs.protocol.wire.ChangeFeeds;
+import io.leasefs.protocol.wire.ClaimFeed;
 import io.leasefs.protocol.wire.Delete;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.FeedEdit;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import java.io.IOException;
@@ -81,6 +85,69 @@ class NamespaceBudgetTest {
         assertThat(findRefusal(budget, createFailingEdit(driver, 1, 1))).isNull();
         driver.applyEdit(Edit.newBuilder().setEndSessionId(burstSessionId));
         assertThat(findRefusal(budget, createFailingEdit(driver, 1, 0))).isNull();
+    }
+
+    @Test
+    void refusesEveryKindOfGrowthBeyondTheLimits() throws IOException {
+        var driver = new StateDriver();
+        var budget = new NamespaceBudget(driver.getState(), 100_000, _ -> false);
+        EditRequest.Builder knownClaim = createClaim("/known");
+        driver.applyRequest(knownClaim);
+        driver.applyRequest(driver.createFileRequest("/a".repeat(2000)));
+        EditRequest.Builder alert = EditRequest.newBuilder();
+        alert.getFeedBuilder()
+                .setName("/known")
+                .getReportBuilder()
+                .getRaiseAlertBuilder()
+                .setMessage("message");
+        EditRequest.Builder definition = EditRequest.newBuilder();
+        definition
+                .getChangeFeedsBuilder()
+                .setOperation(ChangeFeeds.Operation.ADD)
+                .addFeedsBuilder()
+                .setDirectory("/new");
+
+        assertThat(List.of(
+                        createClaim("/new"),
+                        alert,
+                        definition,
+                        EditRequest.newBuilder().setAppendPath("/file"),
+                        EditRequest.newBuilder().setAddChunks(AddChunks.getDefaultInstance())))
+                .allMatch(edit -> findRefusal(budget, driver.createEdit(edit)) == ErrorCode.NO_SPACE);
+
+        definition.getChangeFeedsBuilder().setOperation(ChangeFeeds.Operation.REMOVE);
+        assertThat(List.of(knownClaim, definition, createDeletion("/a", false), createDeletion("/a", true)))
+                .allMatch(edit -> findRefusal(budget, driver.createEdit(edit)) == null);
+    }
+
+    @Test
+    void deletionWaitsForEvictionsUnlessItIsPermanent() throws IOException {
+        var driver = new StateDriver();
+        var budget = new NamespaceBudget(driver.getState(), 1 << 20, _ -> false);
+        String path = ("/" + "d".repeat(249)).repeat(15);
+        for (int index = 0; index < 100; index++) {
+            driver.closeFile(driver.createFile(path, 0), 0);
+            driver.applyRequest(createDeletion(path, false));
+        }
+
+        assertThat(findRefusal(budget, driver.createEdit(createDeletion(path, false))))
+                .isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(findRefusal(budget, driver.createEdit(createDeletion(path, true))))
+                .isNull();
+    }
+
+    private static EditRequest.Builder createClaim(String name) {
+        return EditRequest.newBuilder()
+                .setFeed(FeedEdit.newBuilder()
+                        .setName(name)
+                        .setClaim(ClaimFeed.newBuilder()
+                                .setMode(ClaimFeed.Mode.START)
+                                .setRecorderId(1)));
+    }
+
+    private static EditRequest.Builder createDeletion(String path, boolean isPermanent) {
+        return EditRequest.newBuilder()
+                .setDelete(Delete.newBuilder().setPath(path).setPermanent(isPermanent));
     }
 
     /** Returns the deletion of a missing path, whose failure has about 4,000 bytes. */
