@@ -2,12 +2,14 @@ package io.leasefs.ingest;
 
 import static io.leasefs.protocol.FeedDefinitions.isReceiving;
 
+import io.leasefs.ingest.camera.CameraProfile;
 import io.leasefs.protocol.wire.FeedDefinition;
 import io.leasefs.protocol.wire.IngestContainer;
 import io.leasefs.protocol.wire.IngestFeed;
 import io.leasefs.protocol.wire.IngestState;
 import io.leasefs.protocol.wire.ReceiverStatus;
 import io.leasefs.protocol.wire.StoredKeyFrame;
+import io.leasefs.recorder.split.InputMonitor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -22,7 +24,9 @@ final class FeedWorker {
     /** The time in which a writer that has lost its role closes its file. A claim before that would only cost a recovery. */
     private static final long CLOSE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
-    private static final long OVERLAP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
+    /** A new receiver starts at a key frame. */
+    private static final long OVERLAP_TIMEOUT_NANOS = InputMonitor.MAX_CAMERA_KEY_FRAME_INTERVAL.toNanos();
+
     private static final long MIN_RESTART_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -48,7 +52,7 @@ final class FeedWorker {
         this.context = context;
         this.spoolFactory = spoolFactory;
         this.feed = feed;
-        receiver = startReceiver(feed.getAssignment().getContainer(), nowNanos);
+        receiver = startReceiver(feed.getAssignment().getContainer(), null, nowNanos);
         setFeed(feed, nowNanos);
     }
 
@@ -76,6 +80,7 @@ final class FeedWorker {
     /** Takes the steps that are due, and returns the status. */
     ReceiverStatus advanceFeed(long nowNanos) {
         if (needsNewReceiver(nowNanos)) {
+            recordError(receiver.getSnapshot().status());
             IngestContainer container = receiver.getSnapshot().status().getContainer();
             if (receiver.getSnapshot().hasEnded()) {
                 failedReceivers.add(receiver);
@@ -85,7 +90,8 @@ final class FeedWorker {
             } else {
                 receiver.retire();
             }
-            receiver = startReceiver(container, nowNanos);
+            boolean isSameSource = feed.getDefinition().getSource().equals(receiver.definition.getSource());
+            receiver = startReceiver(container, isSameSource ? receiver.profile : null, nowNanos);
         }
         ReceiverStatus status = readStatus(nowNanos);
         Receiver replaced = replacedReceiver;
@@ -139,9 +145,7 @@ final class FeedWorker {
                     .clearHasOverlap()
                     .build();
         }
-        if (!status.getLastError().isEmpty()) {
-            errorStatus = snapshot.status();
-        }
+        recordError(snapshot.status());
         // A feed whose receivers fail one after the other would otherwise alternate between two states.
         if (status.getState() == IngestState.STARTING
                 && (errorStatus.getState() == IngestState.RECORDER_FAILED
@@ -155,10 +159,17 @@ final class FeedWorker {
                 .build();
     }
 
-    private Receiver startReceiver(IngestContainer container, long nowNanos) {
+    private void recordError(ReceiverStatus status) {
+        if (!status.getLastError().isEmpty()) {
+            errorStatus = status;
+        }
+    }
+
+    private Receiver startReceiver(IngestContainer container, @Nullable CameraProfile profile, long nowNanos) {
         var newReceiver = new Receiver(context, spoolFactory.get(), feed.getDefinition(), container);
         startNanos = nowNanos;
         snapshotNanos = nowNanos;
+        newReceiver.profile = profile;
         newReceiver.start();
         return newReceiver;
     }

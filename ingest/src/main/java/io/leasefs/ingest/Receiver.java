@@ -1,8 +1,12 @@
 package io.leasefs.ingest;
 
 import com.google.common.base.Ascii;
+import io.leasefs.ingest.camera.CameraConnection.Tracks;
 import io.leasefs.ingest.camera.CameraInput;
+import io.leasefs.ingest.camera.CameraProfile;
+import io.leasefs.ingest.camera.RemuxOptions;
 import io.leasefs.protocol.FeedDefinitions;
+import io.leasefs.protocol.FeedSource;
 import io.leasefs.protocol.error.ErrorMessages;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.FeedDefinition;
@@ -15,6 +19,7 @@ import io.leasefs.recorder.RecorderListener;
 import io.leasefs.recorder.RecorderStatus;
 import io.leasefs.recorder.runtime.Notice;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,6 +57,9 @@ final class Receiver implements RecorderListener {
     volatile boolean isClaimAllowed;
     volatile boolean hasOtherReceiver;
     volatile @Nullable StoredKeyFrame writerKeyFrame;
+
+    /** What is known about the camera, for the receiver that replaces this one. */
+    volatile @Nullable CameraProfile profile;
 
     private final IngestContext context;
     private final FeedSpool spool;
@@ -136,8 +144,17 @@ final class Receiver implements RecorderListener {
     /** Each frame before the connection is lost, so it does not wait for the syncs of the new spool. */
     private void connectCamera() {
         try {
+            FeedSource source = FeedDefinitions.parseSource(definition);
+            CameraProfile knownProfile = profile;
             var input = new CameraInput(
-                    loop, context.host(), FeedDefinitions.parseSource(definition), container, this::recordError);
+                    loop,
+                    context.host(),
+                    source,
+                    knownProfile == null
+                            ? new CameraProfile(RemuxOptions.createDefault(container, source), Tracks.NONE)
+                            : new CameraProfile(
+                                    knownProfile.options().withContainer(container), knownProfile.expectedTracks()),
+                    this::recordError);
             input.pollCamera();
             loop.execute(() -> startRecorder(input));
         } catch (IOException error) {
@@ -186,12 +203,14 @@ final class Receiver implements RecorderListener {
         }
         RecorderStatus recorderStatus = recorder.takeStatus();
         IngestState state = judgeState(input, recorderStatus, isWriter);
-        if (input.hasTimestampReset() && !needsReconnection) {
-            recordError("the camera's timestamps have restarted, so another connection replaces this one");
+        profile = input.getProfile();
+        String defect = input.findDefect();
+        if (defect != null && !needsReconnection) {
+            recordError(defect + ", so another connection replaces this one");
             needsReconnection = true;
         }
         needsReconnection |= state == IngestState.BAD_STREAM
-                && recorderStatus.inputProblem().isPresent()
+                && findInputProblem(input, recorderStatus).isPresent()
                 && loop.getNanoTime() - startNanoTime > MIN_BAD_STREAM_NANOS;
         status.clearStoredKeyFrame();
         try {
@@ -241,8 +260,9 @@ final class Receiver implements RecorderListener {
         if (failure != null) {
             return failure;
         }
-        if (recorderStatus.inputProblem().isPresent()) {
-            recordError(recorderStatus.inputProblem().get());
+        Optional<String> problem = findInputProblem(input, recorderStatus);
+        if (problem.isPresent()) {
+            recordError(problem.get());
             return IngestState.BAD_STREAM;
         }
         if (!recorderStatus.isRecordable()) {
@@ -258,6 +278,10 @@ final class Receiver implements RecorderListener {
             return IngestState.CLUSTER_SLOW;
         }
         return hasFlushed ? IngestState.RECORDING : IngestState.STARTING;
+    }
+
+    private static Optional<String> findInputProblem(CameraInput input, RecorderStatus recorderStatus) {
+        return Optional.ofNullable(input.findMissingVideo()).or(recorderStatus::inputProblem);
     }
 
     private void measureRates(RecorderStatus recorderStatus) {

@@ -171,7 +171,7 @@ public final class FeedRecorder {
                 spool.getUnacknowledgedBytes(),
                 getWaitMillis(),
                 Math.max(maxWaitMillis, getWaitMillis()),
-                monitor.isRecordable(),
+                monitor.isRecordable() && !monitor.isVideoMissing(),
                 lastLevel != Level.AVAILABLE,
                 authority == Authority.DRAIN,
                 monitor.findUnplayableAlert().or(monitor::findKeyFrameAlert));

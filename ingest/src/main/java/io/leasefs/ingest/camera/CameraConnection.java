@@ -15,13 +15,32 @@ public interface CameraConnection {
     record Outcome(
             IngestState state, String message, @Nullable RemuxOptions requiredOptions) {}
 
+    /**
+     * Why the frames of a connection that continues are not copied correctly.
+     *
+     * @param requiredOptions those with which a new connection copies them
+     */
+    record Defect(String message, RemuxOptions requiredOptions) {}
+
+    /** The kinds of streams that a camera offers. */
+    record Tracks(boolean hasVideo, boolean hasAudio) {
+        public static final Tracks NONE = new Tracks(false, false);
+    }
+
     /** Moves buffered bytes to {@code target}, and returns their count. */
     int readBytes(ByteBuffer target);
 
     boolean hasBufferedBytes();
 
-    /** Returns whether the camera's timestamps have stepped back, after which the frames of this connection get wrong ones. */
-    boolean hasTimestampReset();
+    @Nullable
+    Defect findDefect();
+
+    /** Returns null until the camera has described its streams. */
+    @Nullable
+    Tracks findTracks();
+
+    /** Includes the frames before the first key frame, which the stream omits. */
+    long getVideoFrameCount();
 
     /** Returns null until the last byte has been buffered. */
     @Nullable

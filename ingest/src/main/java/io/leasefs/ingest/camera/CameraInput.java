@@ -1,10 +1,14 @@
 package io.leasefs.ingest.camera;
 
+import io.leasefs.ingest.camera.CameraConnection.Defect;
 import io.leasefs.ingest.camera.CameraConnection.Outcome;
+import io.leasefs.ingest.camera.CameraConnection.Tracks;
+import io.leasefs.ingest.camera.RemuxOptions.AudioMode;
 import io.leasefs.protocol.FeedSource;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.IngestContainer;
 import io.leasefs.protocol.wire.IngestState;
+import io.leasefs.recorder.split.InputMonitor;
 import io.leasefs.recorder.spool.InputSource;
 import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
@@ -25,8 +29,11 @@ public final class CameraInput implements InputSource {
     /** A segment of HLS arrives all at once, so the pauses last as long as it does. */
     private static final long HTTP_SILENCE_TIMEOUT_MILLIS = 30_000;
 
-    /** Includes the analysis of the stream, and the wait for a key frame. */
-    private static final long FIRST_OUTPUT_TIMEOUT_MILLIS = 30_000;
+    /** Includes the analysis of the stream. */
+    private static final long FIRST_FRAME_TIMEOUT_MILLIS = 30_000;
+
+    /** For how long audio may arrive without the video that the camera offers. */
+    private static final long VIDEO_TIMEOUT_MILLIS = 30_000;
 
     private static final long STOP_TIMEOUT_MILLIS = 2000;
     private static final long MIN_RETRY_DELAY_MILLIS = 250;
@@ -41,6 +48,9 @@ public final class CameraInput implements InputSource {
     private final IngestContainer container;
     private final Consumer<String> errorListener;
     private RemuxOptions options;
+    private Tracks expectedTracks;
+    private @Nullable Tracks tracks;
+    private @Nullable Defect defect;
     private @Nullable CameraConnection connection;
     private @Nullable Runnable readableCallback;
     private @Nullable IngestState failure;
@@ -50,6 +60,10 @@ public final class CameraInput implements InputSource {
     private boolean isStopping;
     private long connectMillis;
     private long lastOutputMillis;
+    private long lastReadMillis;
+    private long videoFrameCount;
+    private long lastVideoMillis;
+    private long millisWithoutVideo;
     private long stopDeadlineMillis;
     private long retryDelayMillis;
     private long maxPauseMillis;
@@ -58,15 +72,16 @@ public final class CameraInput implements InputSource {
             EventLoop loop,
             CameraConnector connector,
             FeedSource source,
-            IngestContainer container,
+            CameraProfile profile,
             Consumer<String> errorListener) {
         this.loop = loop;
         this.connector = connector;
         this.source = source;
-        this.container = container;
         this.errorListener = errorListener;
+        options = profile.options();
+        expectedTracks = profile.expectedTracks();
+        container = options.container();
         requiredContainer = container;
-        options = new RemuxOptions(container, false, false);
         connectMillis = getNowMillis();
     }
 
@@ -77,7 +92,7 @@ public final class CameraInput implements InputSource {
 
     /** Returns why the camera delivers nothing, or null if it does, or if the first connection is pending. */
     public @Nullable IngestState findFailure() {
-        return connection != null && hasOutput && getNowMillis() - lastOutputMillis > getSilenceMillis()
+        return connection != null && hasOutput && getNowMillis() - getLastFrameMillis() > getSilenceMillis()
                 ? IngestState.CAMERA_SILENT
                 : failure;
     }
@@ -87,8 +102,28 @@ public final class CameraInput implements InputSource {
         return connection != null && connection.hasBufferedBytes();
     }
 
-    public boolean hasTimestampReset() {
-        return connection != null && connection.hasTimestampReset();
+    /** Returns why only a new connection can copy the camera's frames correctly. The present one delivers what it can. */
+    public @Nullable String findDefect() {
+        return defect == null ? null : defect.message();
+    }
+
+    /** Returns why a connection that delivers audio has no video. */
+    public @Nullable String findMissingVideo() {
+        if (connection == null || tracks == null || !expectedTracks.hasVideo()) {
+            return null;
+        }
+        if (!tracks.hasVideo()) {
+            return "the camera offers only audio, but had video before";
+        }
+        return millisWithoutVideo > VIDEO_TIMEOUT_MILLIS
+                ? "the camera has sent audio but no video for %d s".formatted(VIDEO_TIMEOUT_MILLIS / 1000)
+                : null;
+    }
+
+    /** Returns the profile for an input that replaces this one. */
+    public CameraProfile getProfile() {
+        RemuxOptions nextOptions = defect == null ? options : defect.requiredOptions();
+        return new CameraProfile(retryAudio(nextOptions).withContainer(requiredContainer), expectedTracks);
     }
 
     /** Ends the input after the frames that have been received. */
@@ -116,6 +151,9 @@ public final class CameraInput implements InputSource {
     public void pollCamera() {
         long nowMillis = getNowMillis();
         CameraConnection current = connection;
+        if (current != null) {
+            inspectConnection(current);
+        }
         if (current == null) {
             if (isStopping) {
                 notifyReader();
@@ -128,8 +166,8 @@ public final class CameraInput implements InputSource {
                 recordOutput();
             }
             notifyReader();
-        } else if (nowMillis - lastOutputMillis
-                > (hasOutput ? getSilenceTimeoutMillis() : FIRST_OUTPUT_TIMEOUT_MILLIS)) {
+        } else if (nowMillis - getLastFrameMillis()
+                > (hasOutput ? getSilenceTimeoutMillis() : FIRST_FRAME_TIMEOUT_MILLIS)) {
             hasTimedOut = true;
             current.abortConnection();
         } else if (isStopping && nowMillis > stopDeadlineMillis) {
@@ -146,6 +184,9 @@ public final class CameraInput implements InputSource {
         Outcome outcome = current.findOutcome();
         int byteCount = current.readBytes(target);
         if (byteCount > 0) {
+            // A pause of the whole camera, or of the recorder, is no absence of the video.
+            millisWithoutVideo += Math.min(getNowMillis() - lastReadMillis, MIN_SILENCE_MILLIS);
+            lastReadMillis = getNowMillis();
             recordOutput();
             hasOutput = true;
             failure = null;
@@ -154,6 +195,7 @@ public final class CameraInput implements InputSource {
             return byteCount;
         }
         connection = null;
+        defect = null;
         if (isStopping) {
             return -1;
         }
@@ -164,6 +206,38 @@ public final class CameraInput implements InputSource {
     @Override
     public void notifyWhenReadable(Runnable callback) {
         readableCallback = callback;
+    }
+
+    private void inspectConnection(CameraConnection current) {
+        long frameCount = current.getVideoFrameCount();
+        if (frameCount > videoFrameCount) {
+            videoFrameCount = frameCount;
+            lastVideoMillis = getNowMillis();
+            millisWithoutVideo = 0;
+        }
+        if (defect == null) {
+            defect = current.findDefect();
+        }
+        Tracks newTracks = current.findTracks();
+        if (tracks != null || newTracks == null) {
+            return;
+        }
+        tracks = newTracks;
+        if (!newTracks.hasVideo() && !expectedTracks.hasVideo()) {
+            errorListener.accept("the camera offers no video, so only its audio is recorded");
+        }
+        if (!newTracks.hasAudio() && expectedTracks.hasAudio() && defect == null) {
+            // A user may have disabled the audio, so only one more connection asks for it.
+            defect = new Defect("the camera no longer offers audio", options);
+        }
+        expectedTracks = new Tracks(expectedTracks.hasVideo() || newTracks.hasVideo(), newTracks.hasAudio());
+    }
+
+    /** The frames before the first key frame yield no output, but are no silence. */
+    private long getLastFrameMillis() {
+        return Math.max(
+                lastOutputMillis,
+                Math.min(lastVideoMillis, connectMillis + InputMonitor.MAX_CAMERA_KEY_FRAME_INTERVAL.toMillis()));
     }
 
     /** The longest pause decays with the time, so that one outage does not delay the detection of the next. */
@@ -188,6 +262,10 @@ public final class CameraInput implements InputSource {
     private void connectCamera() {
         connectMillis = getNowMillis();
         lastOutputMillis = connectMillis;
+        lastVideoMillis = connectMillis;
+        videoFrameCount = 0;
+        millisWithoutVideo = 0;
+        tracks = null;
         hasOutput = false;
         hasTimedOut = false;
         maxPauseMillis = 0;
@@ -196,6 +274,7 @@ public final class CameraInput implements InputSource {
 
     private void scheduleRetry(Outcome outcome) {
         long nowMillis = getNowMillis();
+        boolean lacksKeyFrame = lastVideoMillis - getLastFrameMillis() > MIN_SILENCE_MILLIS;
         boolean wasStable = hasOutput && nowMillis - connectMillis > MAX_RETRY_DELAY_MILLIS;
         retryDelayMillis = wasStable
                 ? MIN_RETRY_DELAY_MILLIS
@@ -210,11 +289,15 @@ public final class CameraInput implements InputSource {
             }
             // Without its audio the stream might fit another container, in which the audio would be tried again.
             requiredContainer = requiredOptions.omitsAudio() ? container : requiredOptions.container();
-            options = new RemuxOptions(container, requiredOptions.usesArrivalTimes(), requiredOptions.omitsAudio());
+            options = requiredOptions.withContainer(container);
             return;
         }
-        options = new RemuxOptions(container, options.usesArrivalTimes(), false);
-        if (hasTimedOut || (hasOutput && nowMillis - lastOutputMillis > getSilenceMillis())) {
+        options = retryAudio(options);
+        if (hasTimedOut && lacksKeyFrame) {
+            failure = IngestState.BAD_STREAM;
+            errorListener.accept(
+                    "the camera has sent no key frame for %d s".formatted((nowMillis - lastOutputMillis) / 1000));
+        } else if (hasTimedOut || (hasOutput && nowMillis - lastOutputMillis > getSilenceMillis())) {
             failure = IngestState.CAMERA_SILENT;
             errorListener.accept(
                     "the camera has sent no frame for %d s".formatted((nowMillis - lastOutputMillis) / 1000));
@@ -222,6 +305,10 @@ public final class CameraInput implements InputSource {
             failure = outcome.state();
             errorListener.accept(outcome.message());
         }
+    }
+
+    private static RemuxOptions retryAudio(RemuxOptions options) {
+        return options.omitsAudio() ? options.withAudioMode(AudioMode.COPY) : options;
     }
 
     private void notifyReader() {

@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.leasefs.ingest.camera.CameraConnection;
 import io.leasefs.ingest.camera.RemuxOptions;
 import io.leasefs.protocol.FeedSource;
+import io.leasefs.protocol.wire.IngestContainer;
 import io.leasefs.protocol.wire.IngestState;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -32,8 +33,11 @@ final class FfmpegConnection implements CameraConnection {
     /** In write mode. Guarded by this object. */
     private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
 
+    private final KeyFrameFilter filter = new KeyFrameFilter();
     private boolean isAborted;
-    private volatile boolean hasTimestampReset;
+    private volatile @Nullable Defect loggedDefect;
+    private volatile @Nullable Tracks tracks;
+    private volatile long videoFrameCount;
     private volatile @Nullable Outcome outcome;
 
     FfmpegConnection(String executable, FeedSource source, RemuxOptions options, Runnable wakeUp) {
@@ -46,8 +50,9 @@ final class FfmpegConnection implements CameraConnection {
     /** Runs the child, and returns after its exit. The kernel kills the child if this thread ends earlier. */
     void runChild() {
         try {
-            outcome = copyOutput(FfmpegCommand.createProcessBuilder(executable, FfmpegCommand.listArguments(options))
-                    .start());
+            outcome = copyOutput(
+                    FfmpegCommand.createProcessBuilder(executable, FfmpegCommand.listArguments(source, options))
+                            .start());
         } catch (IOException | InterruptedException error) {
             outcome = new Outcome(IngestState.RECORDER_FAILED, "cannot run ffmpeg: " + error.getMessage(), null);
         }
@@ -71,8 +76,19 @@ final class FfmpegConnection implements CameraConnection {
     }
 
     @Override
-    public boolean hasTimestampReset() {
-        return hasTimestampReset;
+    public @Nullable Defect findDefect() {
+        String message = filter.findDefect();
+        return loggedDefect != null || message == null ? loggedDefect : new Defect(message, options);
+    }
+
+    @Override
+    public @Nullable Tracks findTracks() {
+        return tracks;
+    }
+
+    @Override
+    public long getVideoFrameCount() {
+        return videoFrameCount;
     }
 
     @Override
@@ -106,14 +122,9 @@ final class FfmpegConnection implements CameraConnection {
         }
         boolean hasOutput = false;
         try (InputStream output = process.getInputStream()) {
-            byte[] block = new byte[READ_BYTES];
-            for (int byteCount;
-                    areOptionsSuitable.join()
-                            && (byteCount = output.read(block)) >= 0
-                            && addBytes(block, byteCount); ) {
-                hasOutput = true;
-            }
-            if (!areOptionsSuitable.join()) {
+            if (areOptionsSuitable.join()) {
+                hasOutput = bufferOutput(output);
+            } else {
                 abortConnection();
             }
         }
@@ -122,12 +133,34 @@ final class FfmpegConnection implements CameraConnection {
         return log.createOutcome(exitStatus, hasOutput, stopwatch.elapsed());
     }
 
+    /** Returns whether the child has written a byte. */
+    private boolean bufferOutput(InputStream output) throws IOException, InterruptedException {
+        byte[] block = new byte[READ_BYTES];
+        int length = 0;
+        boolean hasOutput = false;
+        for (int byteCount; (byteCount = output.read(block, length, block.length - length)) >= 0; ) {
+            hasOutput = true;
+            length += byteCount;
+            int finalLength =
+                    options.container() == IngestContainer.MATROSKA ? length : filter.filterPackets(block, length);
+            if (!addBytes(block, finalLength)) {
+                return true;
+            }
+            length -= finalLength;
+            System.arraycopy(block, finalLength, block, 0, length);
+        }
+        var _ = addBytes(block, length);
+        return hasOutput;
+    }
+
     private void readLog(Process process, FfmpegLog log, CompletableFuture<Boolean> areOptionsSuitable) {
         try (BufferedReader lines = process.errorReader(ISO_8859_1)) {
             for (String line; (line = lines.readLine()) != null; ) {
                 log.addLine(line);
-                hasTimestampReset = log.hasTimestampReset();
+                videoFrameCount = log.getVideoFrameCount();
+                loggedDefect = log.findDefect();
                 if (log.isOutputOpen() && !areOptionsSuitable.isDone()) {
+                    tracks = log.getTracks();
                     areOptionsSuitable.complete(log.getRequiredOptions().equals(options));
                 }
             }

@@ -3,8 +3,11 @@ package io.leasefs.ingest.ffmpeg;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.EvictingQueue;
+import io.leasefs.ingest.camera.CameraConnection.Defect;
 import io.leasefs.ingest.camera.CameraConnection.Outcome;
+import io.leasefs.ingest.camera.CameraConnection.Tracks;
 import io.leasefs.ingest.camera.RemuxOptions;
+import io.leasefs.ingest.camera.RemuxOptions.AudioMode;
 import io.leasefs.protocol.FeedSource;
 import io.leasefs.protocol.wire.IngestContainer;
 import io.leasefs.protocol.wire.IngestState;
@@ -13,47 +16,58 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Derives the camera's codecs and the cause of an exit from a child's stderr. It keeps no line that has a secret. */
 final class FfmpegLog {
     private static final int MAX_LINE_LENGTH = 200;
     private static final int MAX_ERROR_COUNT = 3;
 
-    /** For these codecs MPEG-TS repeats the parameters that a decoder needs. HLS can serve it, unlike Matroska. */
+    /** MPEG-TS carries these codecs. HLS can serve it, unlike Matroska. */
     private static final Set<String> TRANSPORT_STREAM_CODECS =
             Set.of("h264", "hevc", "mpeg2video", "aac", "mp2", "mp3", "ac3", "eac3");
 
     private static final Pattern STREAM = Pattern.compile("^\\[info] +Stream #0:\\d+\\S*: (Video|Audio): (\\w+)");
     private static final Pattern ERROR = Pattern.compile("\\[(?:error|fatal|panic)] (?:pipe:\\d: )?(.*)");
-    private static final Pattern CONSEQUENCE = Pattern.compile("^Impossible to open|^Conversion failed|^\\s*$");
+    private static final Pattern CONSEQUENCE = Pattern.compile(
+            "^Impossible to open|^Conversion failed|^Error opening input file|^Task finished|^Terminating thread|^\\s*$");
     private static final Pattern REFUSAL = Pattern.compile(
             "(?i)\\b40[13]\\b(?! ?[,x:])|unauthori[sz]ed|forbidden|authenticat|incorrect passphrase|password");
     private static final Pattern NETWORK_FAILURE =
             Pattern.compile("(?i)connection|server returned|failed: \\d{3}|resolve|unreachable|no route");
     private static final Pattern HEADER_FAILURE = Pattern.compile("Could not write header");
+    private static final Pattern MISSING_TIMESTAMP = Pattern.compile("first pts and dts value|unknown timestamp");
+    private static final Pattern MISSING_AAC_CONFIGURATION =
+            Pattern.compile("not in ADTS format and extradata missing|Error parsing AAC extradata");
 
-    private static final Pattern TIMESTAMP_STEP =
-            Pattern.compile("Non-monoton\\w+ DTS.* previous: (-?\\d{1,18}), current: (-?\\d{1,18})");
+    /** The log does not name the format of a file in a script, but FLV counts in milliseconds. */
+    private static final Pattern FLV_VIDEO = Pattern.compile("Video: (?:h264|hevc)\\b.* 1k tbn");
 
-    /** A shorter step, as after a sender report of RTSP, has no effect after that time. */
-    private static final long MAX_TIMESTAMP_STEP_MILLIS = 1000;
+    /** The filter {@code noise} logs this for each video frame. */
+    private static final String VIDEO_FRAME = " - amount 0 drop ";
 
     private final FeedSource source;
     private final RemuxOptions options;
     private final Set<String> videoCodecs = new HashSet<>();
     private final Set<String> audioCodecs = new HashSet<>();
     private final EvictingQueue<String> errors = EvictingQueue.create(MAX_ERROR_COUNT);
+    private final StreamChanges changes;
     private boolean isInputOpen;
     private boolean isOutputOpen;
     private boolean isRefused;
     private boolean hasNetworkFailure;
     private boolean hasHeaderFailure;
     private boolean lacksParameters;
-    private boolean hasTimestampReset;
+    private boolean lacksTimestamp;
+    private boolean lacksAacConfiguration;
+    private boolean isFlv;
+    private long videoFrameCount;
+    private @Nullable String change;
 
     FfmpegLog(FeedSource source, RemuxOptions options) {
         this.source = source;
         this.options = options;
+        changes = new StreamChanges(options.container());
     }
 
     /** Returns whether the child has listed all streams of the camera, and is about to write its output. */
@@ -61,24 +75,38 @@ final class FfmpegLog {
         return isOutputOpen;
     }
 
-    /** ffmpeg takes the timestamps of a script for continuous. After a step back it gives each frame those of the previous one. */
-    boolean hasTimestampReset() {
-        return hasTimestampReset;
+    Tracks getTracks() {
+        return new Tracks(!videoCodecs.isEmpty(), !audioCodecs.isEmpty());
+    }
+
+    long getVideoFrameCount() {
+        return videoFrameCount;
+    }
+
+    @Nullable
+    Defect findDefect() {
+        if (lacksAacConfiguration) {
+            return new Defect(
+                    "the camera's AAC has no decoder configuration, and is encoded again", getRequiredOptions());
+        }
+        return change == null ? null : new Defect(change, options);
     }
 
     void addLine(String line) {
-        hasTimestampReset |= line.endsWith(" invalid dropping") || line.contains(" invalid dropping st:");
-        Matcher step = TIMESTAMP_STEP.matcher(line);
-        long ticksPerMilli = options.container() == IngestContainer.MATROSKA ? 1 : 90;
-        hasTimestampReset |= step.find()
-                && Long.parseLong(step.group(1)) - Long.parseLong(step.group(2))
-                        > MAX_TIMESTAMP_STEP_MILLIS * ticksPerMilli;
+        if (line.contains(VIDEO_FRAME)) {
+            videoFrameCount++;
+            return;
+        }
+        if (change == null) {
+            change = changes.findChange(line);
+        }
         isInputOpen |= line.startsWith("[info] Input #0");
         isOutputOpen |= line.startsWith("[info] Output #0");
         lacksParameters |= line.contains("Could not find codec parameters") && line.contains("Video:");
         Matcher stream = STREAM.matcher(line);
         if (!isOutputOpen && stream.find()) {
             (stream.group(1).equals("Video") ? videoCodecs : audioCodecs).add(stream.group(2));
+            isFlv |= FLV_VIDEO.matcher(line).find();
         }
         Matcher error = ERROR.matcher(line);
         if (error.find() && !CONSEQUENCE.matcher(error.group(1)).find()) {
@@ -88,6 +116,9 @@ final class FfmpegLog {
             isRefused |= !isInputOpen && REFUSAL.matcher(message).find();
             hasNetworkFailure |= NETWORK_FAILURE.matcher(message).find();
             hasHeaderFailure |= HEADER_FAILURE.matcher(message).find();
+            lacksTimestamp |= MISSING_TIMESTAMP.matcher(message).find();
+            lacksAacConfiguration |= options.audioMode() == AudioMode.COPY
+                    && MISSING_AAC_CONFIGURATION.matcher(message).find();
             String text = Ascii.truncate(
                     CharMatcher.inRange(' ', '~')
                             .negate()
@@ -108,10 +139,14 @@ final class FfmpegLog {
         }
         boolean fitsTransportStream =
                 TRANSPORT_STREAM_CODECS.containsAll(videoCodecs) && TRANSPORT_STREAM_CODECS.containsAll(audioCodecs);
+        AudioMode audioMode = lacksAacConfiguration ? AudioMode.ENCODE : options.audioMode();
+        boolean isHttp = source.getScheme().startsWith("http");
         return new RemuxOptions(
                 fitsTransportStream ? IngestContainer.MPEG_TS : IngestContainer.MATROSKA,
-                source.getScheme().startsWith("http") && audioCodecs.isEmpty() && videoCodecs.contains("mjpeg"),
-                options.omitsAudio());
+                isHttp && audioCodecs.isEmpty() && videoCodecs.contains("mjpeg"),
+                audioMode == AudioMode.ENCODE && !audioCodecs.contains("aac") ? AudioMode.COPY : audioMode,
+                options.fillsTimestamps() || lacksTimestamp,
+                options.monitorsHeaders() || (isHttp && isFlv));
     }
 
     Outcome createOutcome(int exitStatus, boolean hasOutput, Duration lifetime) {
@@ -125,7 +160,7 @@ final class FfmpegLog {
                 && !options.omitsAudio()
                 && !audioCodecs.isEmpty()
                 && !videoCodecs.isEmpty()) {
-            return new Outcome(IngestState.STARTING, message, new RemuxOptions(options.container(), false, true));
+            return new Outcome(IngestState.STARTING, message, options.withAudioMode(AudioMode.OMIT));
         }
         if (isRefused) {
             return new Outcome(IngestState.PASSWORD_REFUSED, message, null);

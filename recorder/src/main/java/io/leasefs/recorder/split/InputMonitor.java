@@ -5,6 +5,7 @@ import io.leasefs.media.scan.Span;
 import io.leasefs.recorder.runtime.Notice;
 import io.leasefs.recorder.runtime.RecorderLoop;
 import io.leasefs.recorder.split.FilePlanner.Content;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Optional;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * failed. It outlives the scans, and ignores the spans that an earlier scan has passed to it.
  */
 public final class InputMonitor {
+    /** Cameras lengthen their groups of pictures while nothing moves. Their receiver counts the frames, and so detects stopped video. */
+    public static final Duration MAX_CAMERA_KEY_FRAME_INTERVAL = Duration.ofMinutes(5);
+
     private static final String RAW_REMEDY =
             "--format raw records other data than MPEG-TS, fragmented MP4 and Matroska";
 
@@ -82,6 +86,11 @@ public final class InputMonitor {
         return isRecordable && playbackProblem == null;
     }
 
+    /** Returns whether the input since the last gap has had only the audio of a stream that lists video. */
+    public boolean isVideoMissing() {
+        return isVideoMissing;
+    }
+
     /** Returns whether the last scanned input belongs in a recording that plays. */
     public boolean isHealthy() {
         return hasRecording
@@ -91,7 +100,7 @@ public final class InputMonitor {
 
     /** Returns why the input does not yield recordings that play, if that is known. */
     public Optional<String> findUnplayableAlert() {
-        if (playbackProblem == null && isVideoMissing) {
+        if (playbackProblem == null && isVideoMissing && !settings.isCamera()) {
             return Optional.of("the input lists a video stream, but has no key frame of it");
         }
         return Optional.ofNullable(playbackProblem != null || run == null ? playbackProblem : run.problem);
@@ -99,9 +108,11 @@ public final class InputMonitor {
 
     /** Returns a message while other frames arrive without a key frame, as when a camera's video encoder hangs. */
     public Optional<String> findKeyFrameAlert() {
-        return millisWithoutKeyFrame > MAX_SECONDS_WITHOUT_KEY_FRAME * 1000L
-                ? Optional.of("the input has had no key frame for %d s; its video may have stopped"
-                        .formatted(MAX_SECONDS_WITHOUT_KEY_FRAME))
+        long maxSeconds =
+                settings.isCamera() ? MAX_CAMERA_KEY_FRAME_INTERVAL.toSeconds() : MAX_SECONDS_WITHOUT_KEY_FRAME;
+        return millisWithoutKeyFrame > maxSeconds * 1000
+                ? Optional.of(
+                        "the input has had no key frame for %d s; its video may have stopped".formatted(maxSeconds))
                 : Optional.empty();
     }
 

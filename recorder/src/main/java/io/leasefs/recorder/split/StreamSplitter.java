@@ -215,6 +215,7 @@ public final class StreamSplitter {
         if (file != null
                 && !file.isEnded()
                 && !file.equals(overdueFile)
+                && !settings.isCamera()
                 && planner.getContent() == Content.MEDIA
                 && planner.isRollOverDue(loop.getWallClockMillis())
                 && schedule.isKeyFrameOverdue()) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.ByteString;
 import io.leasefs.ingest.camera.CameraConnection;
+import io.leasefs.ingest.camera.CameraConnection.Tracks;
 import io.leasefs.protocol.wire.IngestState;
 import io.leasefs.testkit.Scheduler;
 import java.nio.ByteBuffer;
@@ -30,11 +31,20 @@ final class SimulatedCamera {
 
     final int groupFrameCount;
 
+    /** What later connections report. */
+    Tracks tracks = new Tracks(true, false);
+
+    int connectionCount;
+
     private final Scheduler scheduler;
 
     SimulatedCamera(Scheduler scheduler) {
+        this(scheduler, scheduler.drawElement(List.of(5, 10, 20)));
+    }
+
+    SimulatedCamera(Scheduler scheduler, int groupFrameCount) {
         this.scheduler = scheduler;
-        groupFrameCount = scheduler.drawElement(List.of(5, 10, 20));
+        this.groupFrameCount = groupFrameCount;
     }
 
     static List<Integer> listFrameNumbers(byte[] recording) {
@@ -53,8 +63,12 @@ final class SimulatedCamera {
     final class Connection implements CameraConnection {
         private final long delayNanos =
                 scheduler.getRandom().nextLong(Duration.ofMillis(500).toNanos());
+        private final Tracks connectionTracks = tracks;
+        private final int setupFrameNumber;
         private final int firstFrameNumber;
         private final int[] counters = new int[PROGRAM_MAP_PID + 1];
+        private @Nullable Defect defect;
+        private long maxVideoFrameCount = Long.MAX_VALUE;
         private int nextFrameNumber;
         private int silentFrameNumber = Integer.MAX_VALUE;
         private int endFrameNumber = Integer.MAX_VALUE;
@@ -62,9 +76,19 @@ final class SimulatedCamera {
         Connection() {
             long setupNanos =
                     scheduler.getRandom().nextLong(Duration.ofMillis(500).toNanos());
-            firstFrameNumber =
-                    (getFrameNumber(scheduler.getNanoTime() + setupNanos) / groupFrameCount + 1) * groupFrameCount;
+            setupFrameNumber = getFrameNumber(scheduler.getNanoTime() + setupNanos);
+            firstFrameNumber = (setupFrameNumber / groupFrameCount + 1) * groupFrameCount;
             nextFrameNumber = firstFrameNumber;
+            connectionCount++;
+        }
+
+        void setDefect(Defect newDefect) {
+            defect = newDefect;
+        }
+
+        /** The later bytes count as audio. */
+        void stopVideo() {
+            maxVideoFrameCount = getVideoFrameCount();
         }
 
         /** The connection stays open, and delivers no later frame. */
@@ -94,8 +118,20 @@ final class SimulatedCamera {
         }
 
         @Override
-        public boolean hasTimestampReset() {
-            return false;
+        public @Nullable Defect findDefect() {
+            return defect;
+        }
+
+        @Override
+        public Tracks findTracks() {
+            return connectionTracks;
+        }
+
+        @Override
+        public long getVideoFrameCount() {
+            int lastFrameNumber = Math.min(
+                    getFrameNumber(scheduler.getNanoTime() - delayNanos), Math.min(endFrameNumber, silentFrameNumber));
+            return Math.clamp(lastFrameNumber - (long) setupFrameNumber, 0, maxVideoFrameCount);
         }
 
         @Override

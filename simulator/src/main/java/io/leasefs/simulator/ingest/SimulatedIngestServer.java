@@ -32,7 +32,7 @@ final class SimulatedIngestServer implements IngestHost {
     private final SimulatedCluster cluster;
     private final String failureDomain;
     private final Map<String, SimulatedCamera> camerasByUrl;
-    private final Map<String, CameraConnection> connectionsByUrl = new HashMap<>();
+    private final Map<String, SimulatedCamera.Connection> connectionsByUrl = new HashMap<>();
     private final List<SimulatedCamera.Connection> connections = new ArrayList<>();
     private final Map<String, MemoryStorage> spoolsByName = new TreeMap<>();
     private final List<HangingLoop> loops = new ArrayList<>();
@@ -90,7 +90,11 @@ final class SimulatedIngestServer implements IngestHost {
     }
 
     void breakConnection(String url) {
-        requireNonNull(connectionsByUrl.get(url)).abortConnection();
+        getLastConnection(url).abortConnection();
+    }
+
+    SimulatedCamera.Connection getLastConnection(String url) {
+        return requireNonNull(connectionsByUrl.get(url));
     }
 
     @Override

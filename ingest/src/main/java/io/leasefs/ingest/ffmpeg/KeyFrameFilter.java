@@ -1,0 +1,140 @@
+package io.leasefs.ingest.ffmpeg;
+
+import com.google.protobuf.ByteString;
+import io.leasefs.media.codec.Codec;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Normalizes the {@link KeyFrameHeader}s in a child's MPEG-TS, and detects the changes of the video that the child does not report.
+ * It rewrites bytes in place, so the packets and their counters stay valid.
+ */
+final class KeyFrameFilter {
+    /** A key frame whose first slice is further from its start passes unchanged. */
+    static final int MAX_HEADER_BYTES = 16 << 10;
+
+    private static final int PACKET_BYTES = 188;
+    private static final int PES_HEADER_BYTES = 9;
+
+    /** @param initialSet the sequence parameter set that the child inserts into a key frame which has none */
+    private record VideoState(ByteString initialSet, ByteString currentSet) {}
+
+    private final Map<Integer, VideoState> statesByPid = new HashMap<>();
+    private int firstVideoPid = -1;
+    private Codec firstVideoCodec = Codec.UNKNOWN;
+    private volatile @Nullable String defect;
+
+    /** Returns why later frames of this child do not decode. Any thread may call it. */
+    @Nullable
+    String findDefect() {
+        return defect;
+    }
+
+    /** Returns the length of the prefix of {@code bytes} that is final. The next call must start with the remaining bytes. */
+    int filterPackets(byte[] bytes, int length) {
+        int offset = 0;
+        while (offset + PACKET_BYTES <= length
+                && (!startsKeyFrame(bytes, offset) || tryFilterKeyFrame(bytes, offset, length))) {
+            if (getPid(bytes, offset) == firstVideoPid && hasOtherCodec(bytes, offset)) {
+                defect = "the camera has changed its video codec";
+            }
+            offset += PACKET_BYTES;
+        }
+        return offset;
+    }
+
+    /** The child keeps the parser of the first codec, so the key frames of another one can start anywhere in its frames. */
+    private boolean hasOtherCodec(byte[] bytes, int packetOffset) {
+        int endOffset = packetOffset + PACKET_BYTES - 2;
+        for (int offset = getPayloadOffset(bytes, packetOffset) + 2; offset < endOffset; ) {
+            if (bytes[offset] == 1 && bytes[offset - 1] == 0 && bytes[offset - 2] == 0) {
+                Codec codec = KeyFrameHeader.detectCodec(
+                        Byte.toUnsignedInt(bytes[offset + 1]), Byte.toUnsignedInt(bytes[offset + 2]));
+                // The slices of MPEG-2 have the codes of H.264.
+                if (codec.isVideo()
+                        && codec != firstVideoCodec
+                        && !(codec == Codec.H264 && firstVideoCodec == Codec.MPEG2_VIDEO)) {
+                    return true;
+                }
+            }
+            offset += bytes[offset] == 0 ? 1 : 3;
+        }
+        return false;
+    }
+
+    /** Returns false if the frame's header continues beyond {@code length}. */
+    private boolean tryFilterKeyFrame(byte[] bytes, int startOffset, int length) {
+        int pid = getPid(bytes, startOffset);
+        int[] offsets = new int[MAX_HEADER_BYTES];
+        int byteCount = 0;
+        int offset = startOffset;
+        for (; offset + PACKET_BYTES <= Math.min(length, startOffset + MAX_HEADER_BYTES); offset += PACKET_BYTES) {
+            if (getPid(bytes, offset) != pid) {
+                continue;
+            }
+            int payloadOffset = getPayloadOffset(bytes, offset);
+            if (offset == startOffset) {
+                payloadOffset += PES_HEADER_BYTES + Byte.toUnsignedInt(bytes[payloadOffset + PES_HEADER_BYTES - 1]);
+            } else if (startsPesPacket(bytes, offset)) {
+                break;
+            }
+            while (payloadOffset < offset + PACKET_BYTES) {
+                offsets[byteCount++] = payloadOffset++;
+            }
+        }
+        byte[] frame = new byte[byteCount];
+        for (int index = 0; index < byteCount; index++) {
+            frame[index] = bytes[offsets[index]];
+        }
+        KeyFrameHeader header = KeyFrameHeader.parseHeader(frame);
+        if (header == null) {
+            return offset + PACKET_BYTES <= length;
+        }
+        byte[] normalizedBytes = header.formatNormalizedBytes();
+        for (int index = 0; index < normalizedBytes.length; index++) {
+            bytes[offsets[index]] = normalizedBytes[index];
+        }
+        compareHeader(pid, header);
+        return true;
+    }
+
+    private void compareHeader(int pid, KeyFrameHeader header) {
+        VideoState state = statesByPid.get(pid);
+        ByteString initialSet = state == null ? header.getFirstSequenceSet() : state.initialSet();
+        ByteString currentSet = header.getActiveSequenceSet();
+        if (firstVideoPid < 0) {
+            firstVideoPid = pid;
+            firstVideoCodec = header.getCodec();
+        }
+        if (state != null && currentSet.equals(initialSet) && !currentSet.equals(state.currentSet())) {
+            // The camera may have sent its new parameter sets only once, so that these are the child's outdated ones.
+            defect = "the camera has changed its parameter sets";
+        }
+        statesByPid.put(pid, new VideoState(initialSet, currentSet));
+    }
+
+    /** The muxer sets the random access indicator in the first packet of each key frame. */
+    private static boolean startsKeyFrame(byte[] bytes, int offset) {
+        if (!startsPesPacket(bytes, offset)
+                || (bytes[offset + 3] & 0x20) == 0
+                || bytes[offset + 4] == 0
+                || (bytes[offset + 5] & 0x40) == 0) {
+            return false;
+        }
+        int payloadOffset = getPayloadOffset(bytes, offset);
+        return payloadOffset + PES_HEADER_BYTES <= offset + PACKET_BYTES && (bytes[payloadOffset + 3] & 0xF0) == 0xE0;
+    }
+
+    private static boolean startsPesPacket(byte[] bytes, int offset) {
+        return (bytes[offset + 1] & 0x40) != 0;
+    }
+
+    private static int getPid(byte[] bytes, int offset) {
+        return (bytes[offset + 1] & 0x1F) << 8 | Byte.toUnsignedInt(bytes[offset + 2]);
+    }
+
+    private static int getPayloadOffset(byte[] bytes, int offset) {
+        return offset + 4 + ((bytes[offset + 3] & 0x20) == 0 ? 0 : 1 + Byte.toUnsignedInt(bytes[offset + 4]));
+    }
+}

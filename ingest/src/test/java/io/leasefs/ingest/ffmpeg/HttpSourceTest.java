@@ -1,0 +1,210 @@
+package io.leasefs.ingest.ffmpeg;
+
+import static io.leasefs.ingest.ffmpeg.TestVideo.LARGE;
+import static io.leasefs.ingest.ffmpeg.TestVideo.SMALL;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import com.google.common.primitives.Bytes;
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import io.leasefs.testkit.Clips;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@ParameterizedClass
+@MethodSource("listExecutables")
+class HttpSourceTest extends FfmpegFixture {
+    private static final InetSocketAddress ADDRESS = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    private static final byte[] FLV_HEADER = HexFormat.of().parseHex("464c5601010000000900000000");
+    private static final String H264 = " -c:v libx264 -preset ultrafast -g 10";
+    private static final String PLAYLIST_HEADER = "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-TARGETDURATION:1\n";
+    private static final String CHANGE = "the camera has changed its decoder configuration";
+
+    private HttpServer server = HttpServer.create();
+
+    HttpSourceTest(String executable) throws IOException {
+        super(executable);
+    }
+
+    @AfterEach
+    void stopServer() {
+        server.stop(0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"/live.flv, true", "/live.flv, false", "/live, true"})
+    void needsNewConnectionOnlyAfterAnotherSequenceHeader(String path, boolean isChanged) throws Exception {
+        TestVideo first = TestVideo.encodeH264(SMALL, "");
+        TestVideo second = isChanged ? TestVideo.encodeH264(LARGE, "") : first;
+        byte[] stream = Bytes.concat(FLV_HEADER, first.formatFlvTags(0), second.formatFlvTags(4000));
+
+        Recording recording = recordCamera(startServer(_ -> stream) + path);
+
+        assertThat(decodeFrames(recording.getContent())).containsAll(decodeFrames(first.getContent()));
+        assertThat(recording.getDefectMessage()).isEqualTo(isChanged ? CHANGE : "");
+    }
+
+    /** Each reload adds a segment. The signature, if the URL has one, differs in each reload. */
+    @ParameterizedTest
+    @CsvSource({
+        "first.mp4, first.mp4, false",
+        "first.mp4, second.mp4, true",
+        "first.mp4?v=1, first.mp4?v=2, true",
+        "first.mp4?SIGNATURE, first.mp4?SIGNATURE, false"
+    })
+    void needsNewConnectionOnlyAfterAnotherInitializationSection(String firstUrl, String lastUrl, boolean isChanged)
+            throws Exception {
+        Clips.runFfmpeg(TestVideo.formatSource(SMALL) + H264 + " -f hls -hls_time 1 -hls_segment_type fmp4"
+                + " -hls_fmp4_init_filename first.mp4 " + directory.resolve("segment.m3u8"));
+        Files.copy(directory.resolve("first.mp4"), directory.resolve("second.mp4"));
+        var reloadCount = new AtomicInteger();
+        String url = startServer(path -> {
+            if (!path.endsWith(".m3u8")) {
+                return readFile(path);
+            }
+            int segmentCount = Math.min(4, 2 + reloadCount.getAndIncrement());
+            var playlist = new StringBuilder(PLAYLIST_HEADER + "#EXT-X-MAP:URI=\"" + firstUrl + "\"\n");
+            for (int index = 0; index < segmentCount; index++) {
+                playlist.append(index == 3 ? "#EXT-X-MAP:URI=\"" + lastUrl + "\"\n" : "");
+                playlist.append("#EXTINF:1,\nsegment" + index + ".m4s\n");
+            }
+            playlist.append(segmentCount == 4 ? "#EXT-X-ENDLIST\n" : "");
+            return playlist.toString().replace("SIGNATURE", "s=" + reloadCount).getBytes(UTF_8);
+        });
+
+        Recording recording = recordCamera(url + "/live.m3u8");
+
+        assertThat(decodeFrames(recording.getContent())).hasSize(TestVideo.FRAME_COUNT);
+        assertThat(recording.getDefectMessage()).isEqualTo(isChanged ? CHANGE : "");
+    }
+
+    /** The first part outlasts the analysis of the stream. */
+    @ParameterizedTest
+    @CsvSource({
+        "-c:v libx264 -c:a aac, the camera has added a stream of audio",
+        "-c:v mpeg2video -an, the camera has changed its video codec",
+        "-c:v libx265 -x265-params log-level=none:pools=none -an, the camera has changed its video codec"
+    })
+    void needsNewConnectionAfterAnotherProgramMap(String encoder, String expectedDefect) throws Exception {
+        byte[] stream = Bytes.concat(
+                Clips.runFfmpeg("-f lavfi -i testsrc2=s=64x64:r=10 -t 30 -pix_fmt yuv420p" + H264 + " -f mpegts -"),
+                Clips.encodeClip(2, " " + encoder + " -g 10 -output_ts_offset 30.2 -tables_version 1 -f mpegts"));
+
+        Recording recording = recordCamera(startServer(_ -> stream) + "/live.ts");
+
+        assertThat(recording.getDefectMessage()).isEqualTo(expectedDefect);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/without-extension.m3u8", "/with-subtitles.m3u8"})
+    void recordsHls(String path) throws Exception {
+        byte[] segment = encodeSegment();
+        Map<String, String> textsByPath = Map.of(
+                "/without-extension.m3u8", formatPlaylist("segment?number=1"),
+                "/video.m3u8", formatPlaylist("segment.ts"),
+                "/text.m3u8", formatPlaylist("text.vtt"),
+                "/text.vtt", "WEBVTT\n\n00:00:00.000 --> 00:00:00.900\ntext\n",
+                "/with-subtitles.m3u8", """
+                        #EXTM3U
+                        #EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID="text",NAME="en",URI="text.m3u8"
+                        #EXT-X-STREAM-INF:BANDWIDTH=1000000,SUBTITLES="text"
+                        video.m3u8
+                        """);
+
+        String url = startServer(
+                name -> textsByPath.containsKey(name) ? textsByPath.get(name).getBytes(UTF_8) : segment);
+
+        assertThat(decodeFrames(recordCamera(url + path).getContent())).isEqualTo(decodeFrames(segment));
+    }
+
+    @Test
+    void readsNoLocalFileThatPlaylistNames() throws Exception {
+        Path file = Files.write(directory.resolve("local"), encodeSegment());
+
+        String url = startServer(_ -> formatPlaylist("file://" + file).getBytes(UTF_8));
+
+        assertThat(recordCamera(url + "/live.m3u8").getContent()).isEmpty();
+    }
+
+    @Test
+    void recordsCameraWithSelfSignedCertificate() throws Exception {
+        byte[] segment = encodeSegment();
+        HttpsServer secureServer = HttpsServer.create();
+        secureServer.setHttpsConfigurator(new HttpsConfigurator(createTlsContext()));
+        server.stop(0);
+        server = secureServer;
+
+        String url = startServer(_ -> segment);
+
+        assertThat(decodeFrames(recordCamera(url.replace("http:", "https:") + "/live.ts")
+                        .getContent()))
+                .isEqualTo(decodeFrames(segment));
+    }
+
+    private static byte[] encodeSegment() throws Exception {
+        return Clips.runFfmpeg(TestVideo.formatSource(SMALL) + H264 + " -f mpegts -");
+    }
+
+    private static String formatPlaylist(String segmentUrl) {
+        return PLAYLIST_HEADER + "#EXTINF:1,\n" + segmentUrl + "\n#EXT-X-ENDLIST\n";
+    }
+
+    private byte[] readFile(String path) {
+        try {
+            return Files.readAllBytes(directory.resolve(path.substring(1)));
+        } catch (IOException error) {
+            throw new AssertionError(error);
+        }
+    }
+
+    private SSLContext createTlsContext() throws Exception {
+        Path store = directory.resolve("keys");
+        char[] password = "password".toCharArray();
+        List<String> command = Splitter.on(' ')
+                .splitToList("%s/bin/keytool -genkeypair -keyalg EC -dname CN=camera -storepass password -keystore %s"
+                        .formatted(System.getProperty("java.home"), store));
+        assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
+        KeyManagerFactory keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+        keys.init(KeyStore.getInstance(store.toFile(), password), password);
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(keys.getKeyManagers(), null, null);
+        return context;
+    }
+
+    /** Returns the base URL. */
+    private String startServer(Function<String, byte[]> contentByPath) throws IOException {
+        server.bind(ADDRESS, 0);
+        server.createContext("/", exchange -> {
+            try (exchange) {
+                byte[] content = contentByPath.apply(exchange.getRequestURI().getPath());
+                exchange.getResponseHeaders().add("Connection", "close");
+                exchange.sendResponseHeaders(200, content.length);
+                exchange.getResponseBody().write(content);
+            }
+        });
+        server.setExecutor(Thread::startVirtualThread);
+        server.start();
+        return "http://127.0.0.1:" + server.getAddress().getPort();
+    }
+}
