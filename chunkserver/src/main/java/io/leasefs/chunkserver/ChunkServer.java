@@ -166,6 +166,7 @@ public final class ChunkServer {
         volumes.limitReplicaCount(table::getReplicaCount, settings.computeMaxReplicaCount(volumes.getDiskCount()));
         var replicaManager = new ReplicaManager(loop, volumes, table, inventory, discardListener);
 
+        BufferLimits limits = BufferLimits.computeLimits(settings, volumes.getDiskCount());
         var pipelineService = new PipelineService(
                 loop,
                 pipelineNetwork,
@@ -175,13 +176,13 @@ public final class ChunkServer {
                 replicaManager,
                 grants,
                 readers,
-                settings.writeBufferBytes());
+                limits.writeBytes());
         pipelineNetwork.listen(Protocols.PIPELINE, () -> loop, pipelineService::acceptConnection);
-        var readService = new ReadService(loop, grants, readers, volumes, table, replicaManager);
+        var readService = new ReadService(loop, grants, readers, volumes, table, replicaManager, limits.readBytes());
         readService.listen(network, readLoops);
 
         var copier = new ReplicaCopier(
-                loop, pipelineNetwork, allocator, volumes, replicaManager, grants, settings.copyBytesPerSecond());
+                loop, pipelineNetwork, allocator, volumes, replicaManager, grants, settings.copyBytesPerSecond(), limits.copyBytesPerDisk());
         var scrubber = new Scrubber(
                 loop, volumes, table, replicaManager, settings.scrubPeriod(), settings.scrubBytesPerSecond());
         scrubber.start();

@@ -13,7 +13,7 @@ import java.time.Duration;
  * @param copyBytesPerSecond the highest rate at which the server receives copies
  * @param writeBufferBytes the unacknowledged packet bytes above which the windows of write streams are smallest
  * @param sliceReplicaCount the most replicas in one slice of a full report
- * @param heapBytes the maximum heap size, which bounds the number of replicas
+ * @param heapBytes the maximum heap size, which bounds the number of replicas and the {@link BufferLimits}
  * @param journalBytes the size of the journals of all disks together, or 0 for the default
  */
 public record ChunkServerSettings(

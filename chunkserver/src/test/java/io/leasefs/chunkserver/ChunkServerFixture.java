@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver;
 
+import java.util.Collections;
 import static io.leasefs.chunkserver.TestPackets.FILE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -176,6 +177,10 @@ final class ChunkServerFixture {
     final class Server {
         final SimulatedHost host;
         final List<SimulatedDisk> disks;
+        SimulatedProcess process;
+
+        /** The next start uses it as {@code journal.directory} unless it is null. */
+        SimulatedDisk journalDisk;
 
         Server(String name) {
             host = network.addHost(name);
@@ -201,7 +206,7 @@ final class ChunkServerFixture {
             // A power loss does not close connections, so the next read on an old one would fail.
             readPool.close();
             ReportStream oldStream = getReports();
-            SimulatedProcess process = host.startProcess();
+            process = host.startProcess();
             EventLoop loop = process.createLoop();
             var config = new ChunkServerConfig(
                     "cluster",
@@ -218,7 +223,9 @@ final class ChunkServerFixture {
                             process,
                             process.getAllocator(),
                             process.attachDisks(disks),
-                            List.of(),
+                            journalDisk == null
+                                    ? List.of()
+                                    : Collections.nCopies(disks.size(), journalDisk.attachDisk(process)),
                             config,
                             settings,
                             SimulatedCredentials.GRANT_SIGNER)

@@ -1,5 +1,6 @@
 package io.leasefs.testkit;
 
+import io.leasefs.protocol.disk.InodeCounts;
 import com.google.common.base.Splitter;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
@@ -142,6 +143,12 @@ final class MountedDisk implements Disk {
         return disk.getAvailableBytes();
     }
 
+    @Override
+    public InodeCounts countInodes() throws IOException {
+        checkUsable();
+        return disk.countInodes();
+    }
+
     private void beginChange(Operation.Type type, String path) throws IOException {
         checkUsable();
         disk.notifyOperation(type, path);
@@ -158,7 +165,7 @@ final class MountedDisk implements Disk {
     }
 
     private void checkSpace(String path) throws DiskFullException {
-        if (disk.getAvailableBytes() == 0) {
+        if (disk.getAvailableBytes() == 0 || disk.countInodes().availableCount() == 0) {
             throw new DiskFullException("disk " + getName() + " has no space for " + path);
         }
     }
@@ -204,6 +211,7 @@ final class MountedDisk implements Disk {
     private final class Handle implements DiskFile {
         private final String path;
         private final SimulatedFile file;
+        private final int mountCount = disk.getMountCount();
         private boolean isClosed;
 
         Handle(String path, SimulatedFile file) {
@@ -230,6 +238,9 @@ final class MountedDisk implements Disk {
         public void writeBytes(long position, ByteBuffer... sources) throws IOException {
             checkOpen();
             beginChange(Operation.Type.WRITE, path);
+            if (disk.isUnwritable(path)) {
+                throw new IOException("unwritable sector in " + path + " on disk " + getName());
+            }
             int nextPosition = Math.toIntExact(position);
             for (ByteBuffer source : sources) {
                 int previousSize = file.getSize();
@@ -272,6 +283,9 @@ final class MountedDisk implements Disk {
 
         private void checkOpen() throws IOException {
             checkUsable();
+            if (mountCount != disk.getMountCount()) {
+                throw new IOException("I/O error on " + path + ", which was opened before a remount of " + getName());
+            }
             if (isClosed) {
                 throw new ClosedChannelException();
             }

@@ -1,5 +1,7 @@
 package io.leasefs.testkit;
 
+import io.leasefs.protocol.disk.InodeCounts;
+import java.util.function.Predicate;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.leasefs.protocol.disk.AttachedDisk;
@@ -59,6 +61,9 @@ public final class SimulatedDisk {
     private boolean hasJournal = true;
     private boolean isFull;
     private boolean isFailed;
+    private int mountCount;
+    private long inodeCount;
+    private Predicate<String> isUnwritable = _ -> false;
     private Function<String, @Nullable IOException> openFault = _ -> null;
     private Consumer<Operation> operationObserver = _ -> {};
 
@@ -180,6 +185,24 @@ public final class SimulatedDisk {
         openFault = fault;
     }
 
+    /** Fails every write to the files whose paths match {@code isUnwritable}. */
+    public void setUnwritablePaths(Predicate<String> isUnwritable) {
+        this.isUnwritable = isUnwritable;
+    }
+
+    /** Loses power and works again, as a device that is mounted anew. The handles that were open fail from now on. */
+    public void remountDisk() {
+        scheduler.writeTrace("FAULT remount disk %s", name);
+        losePower();
+        mountCount++;
+        isFailed = false;
+    }
+
+    /** Limits the number of files to {@code inodeCount}, or to none if it is 0. */
+    public void setInodeCount(long inodeCount) {
+        this.inodeCount = inodeCount;
+    }
+
     /** Ends a stall, a full state and pending sync failures. */
     public void clearTransientFaults() {
         stallEndNanos = 0;
@@ -262,6 +285,20 @@ public final class SimulatedDisk {
 
     public boolean needsReplacement() {
         return isFailed || root.listNames().isEmpty();
+    }
+
+    int getMountCount() {
+        return mountCount;
+    }
+
+    boolean isUnwritable(String path) {
+        return isUnwritable.test(path);
+    }
+
+    InodeCounts countInodes() {
+        return inodeCount == 0
+                ? InodeCounts.UNLIMITED
+                : new InodeCounts(inodeCount, Math.max(0, inodeCount - listFileSizes().size()));
     }
 
     boolean isFailed() {

@@ -8,6 +8,13 @@ import io.netty.buffer.UnpooledHeapByteBuf;
 /** Allocates heap buffers, also when asked for direct ones, and counts those that have not been released. */
 public final class TrackingAllocator extends AbstractByteBufAllocator {
     private int liveBufferCount;
+    private long liveBytes;
+    private long peakBytes;
+
+    /** Returns the highest sum of the initial capacities of the live buffers. */
+    public long getPeakBytes() {
+        return peakBytes;
+    }
 
     public int getLiveBufferCount() {
         return liveBufferCount;
@@ -31,10 +38,13 @@ public final class TrackingAllocator extends AbstractByteBufAllocator {
     @Override
     protected ByteBuf newHeapBuffer(int initialCapacity, int maxCapacity) {
         liveBufferCount++;
+        liveBytes += initialCapacity;
+        peakBytes = Math.max(peakBytes, liveBytes);
         return new UnpooledHeapByteBuf(this, initialCapacity, maxCapacity) {
             @Override
             protected void deallocate() {
                 liveBufferCount--;
+                liveBytes -= initialCapacity;
                 super.deallocate();
             }
         };

@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver.disk;
 
+import io.leasefs.protocol.disk.InodeCounts;
 import static io.leasefs.chunkserver.disk.SpaceErrors.translateException;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -226,6 +227,11 @@ public final class LocalDisk implements Disk {
     @Override
     public long getAvailableBytes() throws IOException {
         return getAvailableBytes(rootDirectory.toFile());
+    }
+
+    @Override
+    public InodeCounts countInodes() throws IOException {
+        return NativeFiles.countInodes(rootDirectory);
     }
 
     long getAvailableBytes(File directory) throws IOException {

@@ -1,5 +1,7 @@
 package io.leasefs.chunkserver.disk;
 
+import java.lang.foreign.MemorySegment;
+import io.leasefs.protocol.disk.InodeCounts;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -30,8 +32,30 @@ final class NativeFiles {
     private static final MethodHandle ALLOCATE =
             findFunction("posix_fallocate", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG));
     private static final MethodHandle CLOSE = findFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+    private static final MethodHandle STATVFS =
+            findFunction("statvfs", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS));
+
+    /** The size of {@code struct statvfs} on 64-bit Linux, and its fields {@code f_files} and {@code f_favail}, all in longs. */
+    private static final int STATVFS_LENGTH = 14;
+
+    private static final int TOTAL_INODES_INDEX = 5;
+    private static final int AVAILABLE_INODES_INDEX = 7;
 
     private NativeFiles() {}
+
+    /** A file system without an inode table, such as Btrfs, states a total of 0. */
+    static InodeCounts countInodes(Path path) {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment fields = arena.allocate(JAVA_LONG, STATVFS_LENGTH);
+            int status = (int) STATVFS.invoke(arena.allocateFrom(path.toString()), fields);
+            long totalCount = fields.getAtIndex(JAVA_LONG, TOTAL_INODES_INDEX);
+            return status != 0 || totalCount <= 0
+                    ? InodeCounts.UNLIMITED
+                    : new InodeCounts(totalCount, fields.getAtIndex(JAVA_LONG, AVAILABLE_INODES_INDEX));
+        } catch (Throwable error) {
+            throw new LinkageError("cannot call the C library for " + path, error);
+        }
+    }
 
     static void dropCleanPages(Path path) {
         callOnRange(DROP_PAGES, path, O_RDONLY, 0, 0);

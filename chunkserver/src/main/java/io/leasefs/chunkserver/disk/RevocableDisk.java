@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver.disk;
 
+import io.leasefs.protocol.disk.InodeCounts;
 import io.leasefs.protocol.disk.DirectoryListing;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
@@ -134,6 +135,11 @@ public final class RevocableDisk implements Disk {
     @Override
     public long getAvailableBytes() throws IOException {
         return runCall(disk::getAvailableBytes);
+    }
+
+    @Override
+    public InodeCounts countInodes() throws IOException {
+        return runCall(disk::countInodes);
     }
 
     private <T> T runCall(DiskTasks.Task<T> call) throws IOException {

@@ -31,14 +31,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The accepting side of {@code Protocols.READ}. Thread-safe. It uses the server's loop only to report damage. */
 public final class ReadService {
-    /** The most bytes that running reads and unsent responses hold, across all connections. */
-    private static final long READ_BUFFER_BYTES = 192 << 20;
-
     final LongAdder sentBytes = new LongAdder();
-    private final SharedByteBudget budget = new SharedByteBudget(READ_BUFFER_BYTES);
+    private final SharedByteBudget budget;
 
     /** Copies have buffers of their own, so that clients cannot reduce them to one read at a time. */
-    final SharedByteBudget copyBudget = new SharedByteBudget(READ_BUFFER_BYTES);
+    final SharedByteBudget copyBudget;
 
     private final DiskReads diskReads = new DiskReads();
     final GrantVerifier grants;
@@ -48,13 +45,17 @@ public final class ReadService {
     private final ReplicaTable table;
     private final ReplicaManager replicaManager;
 
+    /** @param bufferBytes the most bytes that the running reads and unsent responses of clients hold, and those of copies */
     public ReadService(
             EventLoop serverLoop,
             GrantVerifier grants,
             ReaderConnections readers,
             VolumeSet volumes,
             ReplicaTable table,
-            ReplicaManager replicaManager) {
+            ReplicaManager replicaManager,
+            long bufferBytes) {
+        this.budget = new SharedByteBudget(bufferBytes);
+        this.copyBudget = new SharedByteBudget(bufferBytes);
         this.serverLoop = serverLoop;
         this.grants = grants;
         this.readers = readers;

@@ -67,7 +67,7 @@ final class CopyJob implements AppendListener {
             return;
         }
         reader = new CopySourceReader(
-                copier, command, copier.getRateLimiter(volume), this::continueCopy, this::failCopy);
+                copier, command, volume, this::continueCopy, this::failCopy);
         continueCopy();
     }
 
@@ -88,6 +88,13 @@ final class CopyJob implements AppendListener {
                     }
                 },
                 this::onAppendFailure);
+    }
+
+    /** Returns the bytes that are requested and not yet written, or 0 unless the copy goes to {@code targetVolume}. */
+    long getBufferedBytes(Volume targetVolume) {
+        return reader == null || !targetVolume.equals(volume)
+                ? 0
+                : Math.max(0, reader.getRequestedEndOffset() - getWrittenOffset());
     }
 
     void cancelCopy() {
@@ -157,9 +164,7 @@ final class CopyJob implements AppendListener {
                     && nextOffset == extent.getFlushPoint()
                     && copiedPackets.getProgress().getFlushPoint() < nextOffset;
             if (!lacksFlushPacket && nextOffset < extent.getEndOffset()) {
-                long writtenOffset =
-                        Math.max(extent.getStartOffset(), getWrittenProgress().getEndOffset());
-                getReader().readAhead(writtenOffset + WINDOW_BYTES);
+                getReader().readAhead(getWrittenOffset() + WINDOW_BYTES);
                 ByteBuf packets = getReader().findPackets(nextOffset);
                 if (packets == null) {
                     return;
@@ -213,6 +218,10 @@ final class CopyJob implements AppendListener {
 
     private boolean isFencedCopy() {
         return command.getPipelineId() != PipelineIds.SEALED_COPY;
+    }
+
+    private long getWrittenOffset() {
+        return Math.max(extent.getStartOffset(), getWrittenProgress().getEndOffset());
     }
 
     private Progress getWrittenProgress() {

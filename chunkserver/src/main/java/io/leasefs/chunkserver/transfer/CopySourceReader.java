@@ -1,5 +1,7 @@
 package io.leasefs.chunkserver.transfer;
 
+import io.leasefs.chunkserver.volume.Volume;
+import java.time.Duration;
 import io.leasefs.protocol.PipelineIds;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.read.ReadListener;
@@ -22,7 +24,13 @@ final class CopySourceReader {
     /** These bytes are requested together, so that a hard disk reads them with one seek. */
     private static final int BATCH_BYTES = 4 * Protocols.MAX_READ_BYTES;
 
+    /** The intervals at which a batch tests for buffer space. An urgent one usually gets it first. */
+    private static final Duration BUFFER_POLL_INTERVAL = Duration.ofMillis(20);
+
+    private static final Duration URGENT_BUFFER_POLL_INTERVAL = Duration.ofMillis(2);
+
     private final ReplicaCopier copier;
+    private final Volume volume;
     private final CopyReplica command;
     private final RateLimiter limiter;
     private final Runnable onResponse;
@@ -41,12 +49,13 @@ final class CopySourceReader {
     CopySourceReader(
             ReplicaCopier copier,
             CopyReplica command,
-            RateLimiter limiter,
+            Volume volume,
             Runnable onResponse,
             Consumer<Failure> onExhaustion) {
         this.copier = copier;
         this.command = command;
-        this.limiter = limiter;
+        this.volume = volume;
+        this.limiter = copier.getRateLimiter(volume);
         this.onResponse = onResponse;
         this.onExhaustion = onExhaustion;
         requestedEndOffset = command.getExtent().getStartOffset();
@@ -66,15 +75,26 @@ final class CopySourceReader {
             // The batch starts when its last read is due, so it never runs ahead of the rate.
             limiter.scheduleTransfer(batchBytes - lastReadBytes, command.getIsUrgent(), () -> {});
         }
-        limiter.scheduleTransfer(lastReadBytes, command.getIsUrgent(), () -> {
-            isAwaitingLimiter = false;
-            while (!isClosed && requestedEndOffset < endOffset) {
-                long startOffset = requestedEndOffset;
-                requestedEndOffset += Math.min(endOffset - startOffset, Protocols.MAX_READ_BYTES);
-                reads.add(startRead(startOffset, requestedEndOffset));
-            }
-            onResponse.run();
-        });
+        limiter.scheduleTransfer(lastReadBytes, command.getIsUrgent(), () -> requestBatch(endOffset));
+    }
+
+    long getRequestedEndOffset() {
+        return requestedEndOffset;
+    }
+
+    private void requestBatch(long endOffset) {
+        if (!isClosed && !copier.hasBufferSpace(volume)) {
+            Duration interval = command.getIsUrgent() ? URGENT_BUFFER_POLL_INTERVAL : BUFFER_POLL_INTERVAL;
+            copier.loop.schedule(interval.toNanos(), () -> requestBatch(endOffset));
+            return;
+        }
+        isAwaitingLimiter = false;
+        while (!isClosed && requestedEndOffset < endOffset) {
+            long startOffset = requestedEndOffset;
+            requestedEndOffset += Math.min(endOffset - startOffset, Protocols.MAX_READ_BYTES);
+            reads.add(startRead(startOffset, requestedEndOffset));
+        }
+        onResponse.run();
     }
 
     /**

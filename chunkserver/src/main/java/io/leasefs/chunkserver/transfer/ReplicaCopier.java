@@ -42,6 +42,7 @@ public final class ReplicaCopier {
     private final Map<Long, CopyJob> jobsByCopyId = new LinkedHashMap<>();
     private final Map<String, RateLimiter> limitersByDiskName = new LinkedHashMap<>();
     private final long configuredBytesPerSecond;
+    private final long bufferBytesPerDisk;
     private long overrideBytesPerSecond;
 
     public ReplicaCopier(
@@ -51,7 +52,9 @@ public final class ReplicaCopier {
             VolumeSet volumes,
             ReplicaManager replicaManager,
             GrantVerifier grants,
-            long bytesPerSecond) {
+            long bytesPerSecond,
+            long bufferBytesPerDisk) {
+        this.bufferBytesPerDisk = bufferBytesPerDisk;
         this.loop = loop;
         this.network = network;
         this.allocator = allocator;
@@ -75,6 +78,14 @@ public final class ReplicaCopier {
 
     RateLimiter getRateLimiter(Volume volume) {
         return limitersByDiskName.computeIfAbsent(volume.getName(), _ -> new RateLimiter(loop, getBytesPerSecond()));
+    }
+
+    /** Returns whether a copy to {@code volume} may request more bytes. A slow disk would otherwise hold the windows of all. */
+    boolean hasBufferSpace(Volume volume) {
+        return jobsByCopyId.values().stream()
+                        .mapToLong(job -> job.getBufferedBytes(volume))
+                        .sum()
+                < bufferBytesPerDisk;
     }
 
     private long getBytesPerSecond() {

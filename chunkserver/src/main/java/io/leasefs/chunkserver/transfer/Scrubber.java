@@ -26,10 +26,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads replicas back to find damage: every sealed replica once per period, and any replica on request. It reads as a
  * client would, so it never sees a packet that is still being written. Each disk has its own queue and rate limit, so that the disks work in parallel. Confined to the server's loop.
+ *
+ * <p>A period is divided into slots, and the hash of its chunk id gives each replica one of them. So the time of its verification does
+ * not depend on the creation or deletion of other replicas.
  */
 public final class Scrubber {
-    private static final Duration MAX_TICK = Duration.ofSeconds(1);
-    private static final int MIN_TICKS_PER_PERIOD = 10;
+    /** A period has one slot per second within these bounds. Each slot costs a pass over the table. */
+    private static final int MIN_SLOT_COUNT = 10;
+
+    private static final int MAX_SLOT_COUNT = 1024;
+    private static final int SEARCH_PAGE_COUNT = 1024;
+    private static final Duration SEARCH_PAUSE = Duration.ofMillis(1);
     private static final int MAX_REQUEST_COUNT = 4096;
 
     /** Requested verifications are few, and someone is waiting for the result. */
@@ -51,14 +58,16 @@ public final class Scrubber {
     private final VolumeSet volumes;
     private final ReplicaTable table;
     private final ReplicaManager replicaManager;
-    private final long periodNanos;
-    private final long tickNanos;
+    private final int slotCount;
+    private final long slotNanos;
     private final long bytesPerSecond;
     private final Map<String, DiskQueue> queuesByDiskName = new HashMap<>();
     private final RateLimiter requestLimiter;
     private final SequencedSet<ChunkId> requestedChunkIds = new LinkedHashSet<>();
     private @Nullable ChunkId previousChunkId;
-    private double dueReplicaCount;
+    private int slotIndex;
+    private int dueSlotCount;
+    private boolean isSearchScheduled;
     private int queuedReplicaCount;
 
     public Scrubber(
@@ -72,19 +81,16 @@ public final class Scrubber {
         this.volumes = volumes;
         this.table = table;
         this.replicaManager = replicaManager;
-        this.periodNanos = period.toNanos();
-        this.tickNanos = Math.min(MAX_TICK.toNanos(), periodNanos / MIN_TICKS_PER_PERIOD);
+        this.slotCount = Math.clamp(period.toSeconds(), MIN_SLOT_COUNT, MAX_SLOT_COUNT);
+        this.slotNanos = period.toNanos() / slotCount;
         this.bytesPerSecond = bytesPerSecond;
         this.requestLimiter = new RateLimiter(loop, bytesPerSecond * REQUEST_RATE_FACTOR);
     }
 
-    /** Starts at a random replica, so that frequent restarts do not leave the last ones unverified. */
+    /** Starts at a random slot, so that frequent restarts do not leave the last ones unverified. */
     public void start() {
-        int skippedCount = loop.getRandom().nextInt(table.getReplicaCount() + 1);
-        List<SealedReplica> skippedReplicas = table.listCurrentReplicas(null, skippedCount);
-        previousChunkId =
-                skippedReplicas.isEmpty() ? null : skippedReplicas.getLast().getChunkId();
-        handleTick();
+        slotIndex = loop.getRandom().nextInt(slotCount);
+        loop.schedule(slotNanos, this::handleTick);
     }
 
     /** Queues a verification of the chunk's replica, unless one is queued or the queue is full. */
@@ -112,31 +118,53 @@ public final class Scrubber {
     }
 
     private void handleTick() {
-        loop.schedule(tickNanos, this::handleTick);
-        int replicaCount = table.getReplicaCount();
-        dueReplicaCount = Math.min(dueReplicaCount + (double) replicaCount * tickNanos / periodNanos, replicaCount);
+        loop.schedule(slotNanos, this::handleTick);
+        dueSlotCount = Math.min(dueSlotCount + 1, slotCount);
         queueDueReplicas();
     }
 
+    /** Searches one page of the table for replicas of the slot, and continues in a later task. */
     private void queueDueReplicas() {
-        while (dueReplicaCount >= 1 && queuedReplicaCount < QUEUED_REPLICAS_PER_DISK * volumes.getDiskCount()) {
-            List<SealedReplica> replicas = table.listCurrentReplicas(previousChunkId, 1);
-            if (replicas.isEmpty()) {
-                previousChunkId = null;
+        if (dueSlotCount == 0 || isSearchScheduled || isQueueFull()) {
+            return;
+        }
+        List<SealedReplica> replicas = table.listCurrentReplicas(previousChunkId, SEARCH_PAGE_COUNT);
+        for (SealedReplica replica : replicas) {
+            if (isQueueFull()) {
                 return;
             }
-            SealedReplica replica = replicas.getFirst();
             previousChunkId = replica.getChunkId();
-            dueReplicaCount--;
-            DiskQueue queue = queuesByDiskName.computeIfAbsent(
-                    volumes.getVolume(replica).getName(),
-                    _ -> new DiskQueue(new ArrayDeque<>(), new RateLimiter(loop, bytesPerSecond)));
-            if (!queue.replicas().contains(replica)) {
-                queuedReplicaCount++;
-                queue.replicas().add(replica);
-                if (queue.replicas().size() == 1) {
-                    verifyFirstReplica(queue);
-                }
+            if (Math.floorMod(replica.getChunkId().computeDigest(), slotCount) == slotIndex) {
+                queueReplica(replica);
+            }
+        }
+        if (replicas.size() < SEARCH_PAGE_COUNT) {
+            previousChunkId = null;
+            slotIndex = (slotIndex + 1) % slotCount;
+            dueSlotCount--;
+        }
+        if (dueSlotCount > 0) {
+            isSearchScheduled = true;
+            loop.schedule(SEARCH_PAUSE.toNanos(), () -> {
+                isSearchScheduled = false;
+                queueDueReplicas();
+            });
+        }
+    }
+
+    private boolean isQueueFull() {
+        return queuedReplicaCount >= QUEUED_REPLICAS_PER_DISK * volumes.getDiskCount();
+    }
+
+    private void queueReplica(SealedReplica replica) {
+        DiskQueue queue = queuesByDiskName.computeIfAbsent(
+                volumes.getVolume(replica).getName(),
+                _ -> new DiskQueue(new ArrayDeque<>(), new RateLimiter(loop, bytesPerSecond)));
+        if (!queue.replicas().contains(replica)) {
+            queuedReplicaCount++;
+            queue.replicas().add(replica);
+            if (queue.replicas().size() == 1) {
+                verifyFirstReplica(queue);
             }
         }
     }

@@ -36,10 +36,7 @@ public record JournalDirectory(List<AttachedDisk> dataDisks, List<AttachedDisk> 
         if (journalDisks.isEmpty()
                 || volumes.hasOfflineDisk()
                 || volumes.listWorkingVolumes().stream()
-                        .anyMatch(volume -> !volume.getStore()
-                                .describeJournal()
-                                .externalFileNames()
-                                .isEmpty())) {
+                        .anyMatch(volume -> volume.getStore().describeJournal().hasUsedDirectory())) {
             return;
         }
         AttachedDisk device = journalDisks.getFirst();
@@ -49,49 +46,5 @@ public record JournalDirectory(List<AttachedDisk> dataDisks, List<AttachedDisk> 
                 _ -> {},
                 error -> LOG.warn(
                         "Cannot format journal directory {}: {}", device.disk().getName(), error.toString()));
-    }
-
-    /**
-     * Deletes the journals of disks that were replaced. It keeps all if a disk is out of service, or misses its journal: the directory
-     * may then be that of another server.
-     */
-    void deleteUnusedJournals(EventLoop loop, VolumeSet volumes) {
-        if (journalDisks.isEmpty()) {
-            return;
-        }
-        AttachedDisk device = journalDisks.getFirst();
-        DiskTasks.handleResult(
-                loop,
-                DiskTasks.submitTask(
-                                device.readExecutor(), loop, () -> device.disk().listDirectory(""))
-                        .thenCompose(names -> deleteFiles(loop, device, listUnusedJournals(names, volumes))),
-                _ -> {},
-                error -> LOG.warn(
-                        "Cannot clean journal directory {}: {}", device.disk().getName(), error.toString()));
-    }
-
-    private static List<String> listUnusedJournals(List<String> names, VolumeSet volumes) {
-        List<String> unusedNames = new ArrayList<>(names);
-        unusedNames.removeIf(name -> !JournalSet.isJournalFile(name));
-        for (Volume volume : volumes.listWorkingVolumes()) {
-            JournalStatus status = volume.getStore().describeJournal();
-            if (status.hasMissingJournal()) {
-                return List.of();
-            }
-            unusedNames.removeAll(status.externalFileNames());
-        }
-        return volumes.hasOfflineDisk() ? List.of() : unusedNames;
-    }
-
-    private static CompletableFuture<Void> deleteFiles(EventLoop loop, AttachedDisk device, List<String> names) {
-        return DiskTasks.submitAction(device.readExecutor(), loop, () -> {
-            for (String name : names) {
-                LOG.info(
-                        "Deleting the unused journal {} in {}",
-                        name,
-                        device.disk().getName());
-                device.disk().deleteFile(name);
-            }
-        });
     }
 }

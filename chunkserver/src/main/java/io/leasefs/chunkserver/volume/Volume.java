@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver.volume;
 
+import io.leasefs.protocol.disk.InodeCounts;
 import io.leasefs.chunkserver.disk.CallMonitor;
 import io.leasefs.chunkserver.disk.DirectoryLock;
 import io.leasefs.chunkserver.disk.DiskScheduler;
@@ -68,8 +69,13 @@ public final class Volume {
         WRITE_STATE
     }
 
-    /** The journal's backlog does not count as free. The spare space for it does. */
-    private record Space(long capacityBytes, long freeBytes) {}
+    /** The bytes and files that the journal's backlog needs do not count as free. The spare space for it does. */
+    private record Space(long capacityBytes, long freeBytes, InodeCounts inodes) {
+        /** Returns the share of the capacity that equals the share of free inodes after {@code fileCount} more files. */
+        long convertInodesToBytes(long fileCount) {
+            return (long) ((double) (inodes.availableCount() - fileCount) / inodes.totalCount() * capacityBytes);
+        }
+    }
 
     private final EventLoop loop;
     private final AttachedDisk device;
@@ -92,9 +98,13 @@ public final class Volume {
     private volatile @Nullable ReplicaStore store;
     private @Nullable ServerState requestedState;
     private @Nullable ServerState durableState;
-    private Space space = new Space(0, 0);
+    private Space space = new Space(0, 0, InodeCounts.UNLIMITED);
     private JournalStatus journalStatus = JournalStatus.NONE;
     private long chargedBytes;
+
+    /** The replicas that were created since the last check started. */
+    private long chargedFileCount;
+
     private long lastWriteNanos;
     private BiConsumer<StoredReplica, IOException> damageListener = (_, _) -> {};
     private boolean isLoading;
@@ -173,6 +183,7 @@ public final class Volume {
 
     /** Creates an empty replica, or fails if writers leave the disk first. Such a replica is deleted once it exists. */
     public CompletableFuture<UnsealedReplica> createReplica(ReplicaHeader header) {
+        chargedFileCount++;
         var result = new CompletableFuture<UnsealedReplica>();
         addStallHandler(result, () -> result.completeExceptionally(new IOException("disk " + getName() + " is hung")));
         DiskTasks.handleResult(
@@ -201,8 +212,10 @@ public final class Volume {
         });
     }
 
+    /** Includes the calls to the journal device, because a load calls only that while it replays an external journal. */
     long getFinishedCallCount() {
-        return calls.getFinishedCallCount();
+        JournalDevice journalDevice = journalOptions.device();
+        return calls.getFinishedCallCount() + (journalDevice == null ? 0 : journalDevice.getFinishedCallCount());
     }
 
     /** Runs once per {@link #CHECK_INTERVAL}. A hung read blocks a fence, although the writes may succeed. */
@@ -290,10 +303,11 @@ public final class Volume {
         return isFailed;
     }
 
-    /** Returns the space that packets may use. The rest is the {@link DiskReserve}. */
+    /** Returns the space that packets may use. The rest is the {@link DiskReserve}. A disk is as full as its blocks or its inodes are. */
     public long getAvailableBytes() {
         long reserveBytes = DiskReserve.computeReserveBytes(space.capacityBytes());
-        return Math.max(0, space.freeBytes() - chargedBytes - reserveBytes);
+        long freeBytes = Math.min(space.freeBytes() - chargedBytes, space.convertInodesToBytes(chargedFileCount));
+        return Math.max(0, freeBytes - reserveBytes);
     }
 
     /** Accounts for a write until the next check measures it. Returns false if the write would use the reserve. */
@@ -420,12 +434,14 @@ public final class Volume {
                 isIdle ? monitor.measureWrites(device.writeExecutor()) : monitor.watchChecks(device.writeExecutor());
         lastWriteNanos = isIdle ? loop.getNanoTime() : lastWriteNanos;
         long measuredBytes = chargedBytes;
-        long backlogBytes = updateJournalStatus().backlogBytes();
+        long measuredFileCount = chargedFileCount;
+        JournalStatus journal = updateJournalStatus();
         DiskTasks.handleResult(
                 loop,
-                DiskTasks.submitTask(executor, loop, () -> checkDisk(state, type, backlogBytes)),
+                DiskTasks.submitTask(executor, loop, () -> checkDisk(state, type, journal)),
                 newSpace -> {
                     chargedBytes -= measuredBytes;
+                    chargedFileCount -= measuredFileCount;
                     completeCheck(state, newSpace);
                 },
                 this::failCheck);
@@ -446,7 +462,7 @@ public final class Volume {
         return journalStatus;
     }
 
-    private Space checkDisk(ServerState state, CheckType type, long backlogBytes) throws IOException {
+    private Space checkDisk(ServerState state, CheckType type, JournalStatus journal) throws IOException {
         Disk disk = attachedDisk.disk();
         device.disk().checkDevice(STATE_PATH, type == CheckType.SYNC);
         if (type == CheckType.WRITE_POSITION) {
@@ -458,7 +474,11 @@ public final class Volume {
             StateFile.writeState(disk, state);
         }
         long freeBytes = disk.getAvailableBytes() + disk.resizeSpareSpace(0);
-        return new Space(disk.getCapacityBytes(), Math.max(0, freeBytes - backlogBytes));
+        InodeCounts inodes = disk.countInodes();
+        return new Space(
+                disk.getCapacityBytes(),
+                Math.max(0, freeBytes - journal.backlogBytes()),
+                new InodeCounts(inodes.totalCount(), inodes.availableCount() - journal.pendingFileCount()));
     }
 
     private void completeCheck(ServerState state, Space newSpace) {

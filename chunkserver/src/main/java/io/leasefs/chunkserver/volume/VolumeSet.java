@@ -57,6 +57,7 @@ public final class VolumeSet {
     private final EventLoop loop;
     private final ReplicaStores stores;
     private final DiskRotation rotation;
+    private final @Nullable JournalCleaner journalCleaner;
 
     /** One per disk, as are the restorers. */
     private final List<Volume> volumes = new CopyOnWriteArrayList<>();
@@ -86,6 +87,8 @@ public final class VolumeSet {
         this.stores = stores;
         this.rotation = new DiskRotation(disks.size());
         this.loop = loop;
+        List<AttachedDisk> journalDisks = stores.journalDirectory().journalDisks();
+        this.journalCleaner = journalDisks.isEmpty() ? null : new JournalCleaner(loop, this, journalDisks.getFirst());
         for (AttachedDisk disk : disks) {
             volumes.add(createVolume(disk));
             restorers.add(new VolumeRestorer(loop, this, disk));
@@ -280,7 +283,7 @@ public final class VolumeSet {
             } else if (!volume.isFailed()) {
                 usage.setHasFailingDisk(true);
             }
-            if (!volume.isFailed() && volume.getStore().isInventoryProvisional()) {
+            if (!volume.isFailed() && (volume.getStore().isInventoryProvisional() || volume.getJournalStatus().hasOfflineJournal())) {
                 usage.setHasProvisionalInventory(true);
             }
             if (!volume.isHealthy() && volume.getOutageNanos() < Protocols.DISK_OUTAGE_GRACE.toNanos()) {
@@ -338,10 +341,7 @@ public final class VolumeSet {
         volumes.set(volumes.indexOf(failedVolume), volume);
         volume.storeState(getState());
         returningVolumes.add(volume);
-        DiskTasks.handleCompletion(loop, returnListener.addReplicas(replicas), () -> {
-            returningVolumes.remove(volume);
-            stores.journalDirectory().deleteUnusedJournals(loop, this);
-        });
+        DiskTasks.handleCompletion(loop, returnListener.addReplicas(replicas), () -> returningVolumes.remove(volume));
     }
 
     /** Returns whether the limit is reached, and logs the first time. */
@@ -411,7 +411,6 @@ public final class VolumeSet {
             volumes.stream().filter(Volume::isFailed).forEach(this::handleChange);
             runChecks();
             stores.journalDirectory().formatIfUnused(loop, this);
-            stores.journalDirectory().deleteUnusedJournals(loop, this);
             return CompletableFuture.completedFuture(replicas);
         });
     }
@@ -452,6 +451,9 @@ public final class VolumeSet {
             volumes.forEach(volume -> volume.storeState(getState()));
         } else {
             volumes.forEach(Volume::startCheck);
+        }
+        if (journalCleaner != null) {
+            journalCleaner.updateDirectory();
         }
     }
 

@@ -102,4 +102,8 @@ public interface Disk {
     long getCapacityBytes() throws IOException;
 
     long getAvailableBytes() throws IOException;
+
+    default InodeCounts countInodes() throws IOException {
+        return InodeCounts.UNLIMITED;
+    }
 }

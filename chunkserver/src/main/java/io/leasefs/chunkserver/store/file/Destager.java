@@ -112,6 +112,12 @@ final class Destager {
         return backlogs.size();
     }
 
+    int countPendingFiles() {
+        return (int) backlogs.stream()
+                .filter(backlog -> !backlog.replica.file.isCreated())
+                .count();
+    }
+
     long sumUnwrittenBytes() {
         return backlogs.stream().mapToLong(Backlog::getUnwrittenBytes).sum();
     }

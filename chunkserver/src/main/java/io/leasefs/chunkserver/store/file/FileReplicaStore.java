@@ -179,7 +179,7 @@ public final class FileReplicaStore implements ReplicaStore {
 
     @Override
     public JournalStatus describeJournal() {
-        return journals.describeStatus(destager.sumUnwrittenBytes());
+        return journals.describeStatus(destager.sumUnwrittenBytes(), destager.countPendingFiles());
     }
 
     @Override

@@ -47,18 +47,20 @@ final class InventoryLoader {
     }
 
     private void listFiles(List<LoadedJournal> journals) throws IOException {
-        for (String name : store.inventory.loadNames()) {
+        List<ReplicaFileName> temporaryNames = new ArrayList<>();
+        store.inventory.loadNames(name -> {
             ReplicaFileName fileName = ReplicaFileName.parseName(name);
             if (fileName == null) {
                 if (!name.endsWith(ReplicaFileImport.PENDING_SUFFIX)) {
                     LOG.warn("Ignoring the unknown file {} on disk {}", name, store.disk.getName());
                 }
             } else if (fileName.kind() == Kind.TEMPORARY) {
-                deleteTemporaryFile(fileName);
+                temporaryNames.add(fileName);
             } else {
                 addFile(fileName, journals);
             }
-        }
+        });
+        temporaryNames.forEach(this::deleteTemporaryFile);
     }
 
     private void addFile(ReplicaFileName fileName, List<LoadedJournal> journals) throws IOException {

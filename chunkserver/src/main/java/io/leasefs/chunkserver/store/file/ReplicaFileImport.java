@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver.store.file;
 
+import java.util.ArrayList;
 import com.google.common.primitives.Longs;
 import io.leasefs.chunkserver.store.ReplicaHeader;
 import io.leasefs.chunkserver.store.SealedReplica;
@@ -27,11 +28,14 @@ public record ReplicaFileImport(FileReplicaStore store) {
 
     /** Returns the numbers in the paths of the pending files, after it has made the directory durable. */
     public List<Long> listPendingFiles() throws IOException {
-        return store.inventory.loadNames().stream()
-                .filter(name -> name.endsWith(PENDING_SUFFIX))
-                .map(name -> Longs.tryParse(name.replace(PENDING_SUFFIX, "")))
-                .filter(Objects::nonNull)
-                .toList();
+        List<Long> numbers = new ArrayList<>();
+        store.inventory.loadNames(name -> {
+            Long number = name.endsWith(PENDING_SUFFIX) ? Longs.tryParse(name.replace(PENDING_SUFFIX, "")) : null;
+            if (number != null) {
+                numbers.add(number);
+            }
+        });
+        return numbers;
     }
 
     /** Replaces whatever follows the packets with their footer, durably. */

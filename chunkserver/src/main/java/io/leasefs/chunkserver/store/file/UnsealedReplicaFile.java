@@ -135,7 +135,7 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
     /** Returns whether {@link #syncBacklog} would release a record or the journal. */
     boolean needsDestaging() {
         Backlog current = backlog;
-        return current != null && (areAppendsStopped || current.getRetainedAddress() != Journal.NO_ADDRESS);
+        return current != null && (isTailComplete(current) || current.getRetainedAddress() != Journal.NO_ADDRESS);
     }
 
     /** Makes the replica refuse further packets, fences and seals. Its backlog is still destaged. */
@@ -325,6 +325,11 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
         return fileOperations.runOperation(1, operation);
     }
 
+    /** An idle stream does not notice that its journal has failed, and must not keep that journal from being deleted. */
+    private boolean isTailComplete(Backlog current) {
+        return areAppendsStopped || current.journal.isStopped();
+    }
+
     private boolean hasFlushed() {
         return getDurable().getFlushPoint() > 0 || getAcknowledgedFlushPoint() > 0;
     }
@@ -389,7 +394,7 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
 
     private CompletableFuture<Void> syncRecords(Backlog current, Runnable syncListener) {
         long endPosition = current.tail.getEndPosition();
-        boolean isComplete = areAppendsStopped;
+        boolean isComplete = isTailComplete(current);
         return current.writeSteps(endPosition, file::syncFile).thenCompose(_ -> {
             syncListener.run();
             current.releaseQuota();

@@ -38,6 +38,11 @@ public final class Inventory {
     /** Bounds the lookups of a load, each of which can cost a seek. */
     private static final int MAX_BATCH_NAME_COUNT = 128;
 
+    /** Receives the names of a load. */
+    public interface NameVisitor {
+        void visitName(String name) throws IOException;
+    }
+
     private enum State {
         UNREAD,
         ACTIVE,
@@ -87,18 +92,23 @@ public final class Inventory {
         this.directory = directory;
     }
 
-    /** Returns the names in the directory, which are durable afterwards. No change may run meanwhile. */
-    public synchronized Collection<String> loadNames() throws IOException {
+    /** Passes the names in the directory, which are durable, to {@code visitor}, and retains none. No change may run meanwhile. */
+    public synchronized void loadNames(NameVisitor visitor) throws IOException {
         // The previous process may have ended between a change and its sync, in either directory.
         disk.syncDirectory("");
         syncDirectory();
         state = state == State.UNREAD ? State.ACTIVE : state;
-        Collection<String> names = state == State.ACTIVE ? tryReadFile() : null;
-        if (names == null) {
-            names = listNames();
+        nameCount.set(0);
+        NameVisitor countingVisitor = name -> {
+            nameCount.incrementAndGet();
+            visitor.visitName(name);
+        };
+        InventoryFile content = state == State.ACTIVE ? tryReadFile() : null;
+        if (content == null) {
+            listNames(countingVisitor);
+        } else {
+            visitStoredNames(content, countingVisitor);
         }
-        nameCount.set(names.size());
-        return names;
     }
 
     /** Lets a change of {@code name} that will follow share the sync of an earlier one. Does not block. */
@@ -228,21 +238,33 @@ public final class Inventory {
         return requireNonNull(settledNames, "no scan runs");
     }
 
-    private @Nullable Collection<String> tryReadFile() {
+    private void visitStoredNames(InventoryFile content, NameVisitor visitor) throws IOException {
+        var newVerifier = new NameVerifier(content.getPresentCount() + content.uncertainNames.size());
+        NameVisitor recordingVisitor = name -> {
+            newVerifier.addName(name);
+            visitor.visitName(name);
+        };
+        content.visitPresentNames(disk, recordingVisitor);
+        for (String name : content.uncertainNames) {
+            if (Boolean.TRUE.equals(requireNonNull(entries.get(name)).isPresent)) {
+                recordingVisitor.visitName(name);
+            }
+        }
+        verifier = newVerifier;
+        startScan();
+    }
+
+    /** Also looks up the uncertain names. */
+    private @Nullable InventoryFile tryReadFile() {
         try {
             InventoryFile content = InventoryFile.readFile(disk);
             for (String name : content.uncertainNames) {
                 boolean isPresent = hasFile(name);
                 entries.computeIfAbsent(name, _ -> new Entry()).isPresent = isPresent;
-                if (isPresent) {
-                    content.presentNames.add(name);
-                }
             }
             fileBytes = content.sizeBytes;
             recordCount.set(content.recordCount);
-            verifier = new NameVerifier(content.presentNames);
-            startScan();
-            return content.presentNames;
+            return content;
         } catch (NoSuchFileException _) {
             state = State.ABSENT;
         } catch (IOException e) {
@@ -265,15 +287,14 @@ public final class Inventory {
     }
 
     /** Each step is a call of its own, so that a long listing does not look like a hung disk. */
-    private List<String> listNames() throws IOException {
-        List<String> names = new ArrayList<>();
+    private void listNames(NameVisitor visitor) throws IOException {
         try (DirectoryListing listing = disk.openListing(directory)) {
             for (List<String> step = listing.readNames(); !step.isEmpty(); step = listing.readNames()) {
-                names.addAll(step);
+                for (String name : step) {
+                    visitor.visitName(name);
+                }
             }
         }
-        names.sort(null);
-        return names;
     }
 
     private synchronized void beginChange(Set<String> names) throws IOException {

@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver.store.inventory;
 
+import io.leasefs.protocol.disk.InodeCounts;
 import static java.util.Objects.requireNonNull;
 
 import io.leasefs.protocol.disk.DirectoryListing;
@@ -119,6 +120,11 @@ public final class InventoryDisk implements Disk {
     @Override
     public long getCapacityBytes() throws IOException {
         return disk.getCapacityBytes();
+    }
+
+    @Override
+    public InodeCounts countInodes() throws IOException {
+        return disk.countInodes();
     }
 
     @Override

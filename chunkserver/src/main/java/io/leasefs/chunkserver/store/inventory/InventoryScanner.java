@@ -159,7 +159,7 @@ public final class InventoryScanner {
 
         private void addNames(List<String> names) throws IOException {
             if (verifier != null) {
-                verifier.addListedNames(names);
+                names.forEach(verifier::addName);
                 return;
             }
             ByteBuffer bytes = InventoryFile.encodeBatch(

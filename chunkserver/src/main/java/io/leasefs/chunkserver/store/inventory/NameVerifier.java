@@ -9,17 +9,15 @@ final class NameVerifier {
     /** The hashes of the names that are in only one of the sets. */
     private final LongOpenHashSet unmatchedHashes;
 
-    NameVerifier(Collection<String> expectedNames) {
-        unmatchedHashes = new LongOpenHashSet(expectedNames.size());
-        expectedNames.forEach(name -> unmatchedHashes.add(computeHash(name)));
+    NameVerifier(int expectedCount) {
+        unmatchedHashes = new LongOpenHashSet(expectedCount);
     }
 
-    void addListedNames(Collection<String> names) {
-        for (String name : names) {
-            long hash = computeHash(name);
-            if (!unmatchedHashes.remove(hash)) {
-                unmatchedHashes.add(hash);
-            }
+    /** Adds a name of either set. */
+    void addName(String name) {
+        long hash = computeHash(name);
+        if (!unmatchedHashes.remove(hash)) {
+            unmatchedHashes.add(hash);
         }
     }
 

@@ -22,7 +22,7 @@ public final class DirectoryMarker {
     }
 
     /** Never throws {@link NoSuchFileException}, which would mean that a journal is destroyed. */
-    static void checkMarker(Disk disk) throws IOException {
+    public static void checkMarker(Disk disk) throws IOException {
         try {
             disk.openFile(PATH).close();
         } catch (NoSuchFileException e) {

@@ -1,5 +1,7 @@
 package io.leasefs.chunkserver.store.journal;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.nio.file.NoSuchFileException;
 import static java.util.Objects.requireNonNull;
 
 import io.leasefs.chunkserver.disk.DiskTasks;
@@ -51,6 +53,8 @@ public final class Journal {
     private final Set<Client> clients = new LinkedHashSet<>();
     private @Nullable IOException failure;
     private boolean isCheckingPath;
+    private boolean isOffline;
+    private final AtomicBoolean hasReadFailure = new AtomicBoolean();
 
     Journal(
             EventLoop loop,
@@ -115,6 +119,11 @@ public final class Journal {
         return failure != null;
     }
 
+    /** Returns whether the journal has failed, and no batch can still succeed. */
+    public boolean isStopped() {
+        return isFailed() && writer.isIdle();
+    }
+
     /** Returns whether records wait for space. */
     public boolean isBlocked() {
         return writer.isBlocked();
@@ -127,7 +136,12 @@ public final class Journal {
 
     /** Fills {@code target}. The bytes are those of an extent only if it is still retained afterwards. Any thread may call it. Blocks. */
     public void readBytes(ByteBuffer target, long address) throws IOException {
-        ring.readBytes(target, address);
+        try {
+            ring.readBytes(target, address);
+        } catch (IOException e) {
+            hasReadFailure.set(true);
+            throw e;
+        }
     }
 
     public void addClient(Client client) {
@@ -275,7 +289,43 @@ public final class Journal {
         return DiskTasks.submitAction(executor, loop, ring::checkPath).whenComplete((_, _) -> isCheckingPath = false);
     }
 
-    CompletableFuture<Void> closeFile(boolean deletesFile) {
-        return DiskTasks.submitAction(device.backgroundExecutor(), loop, deletesFile ? ring::deleteFile : ring::close);
+    /** Returns whether the last {@link #reopenFile} has failed. */
+    boolean isOffline() {
+        return isOffline;
+    }
+
+    /** Returns whether the journal is offline, or a read has failed since the previous call. */
+    boolean takeReadFailure() {
+        return hasReadFailure.getAndSet(false) || isOffline;
+    }
+
+    /**
+     * Replaces the handle of a failed journal, which does not survive an unmount of its device. The result fails while the device is
+     * offline or has read errors. It is false if the journal has returned without some of its records, or not at all.
+     */
+    CompletableFuture<Boolean> reopenFile() {
+        JournalDescriptor expected = describeJournal();
+        return DiskTasks.submitTask(device.readExecutor(), loop, () -> {
+            JournalReplay replay;
+            try {
+                replay = JournalReplay.replayJournal(device.disk(), expected);
+            } catch (NoSuchFileException _) {
+                return false;
+            }
+            try (RingFile otherRing = replay.ring) {
+                if (replay.hasReadError) {
+                    throw new IOException("journal " + getName() + " has unreadable blocks");
+                }
+                if (replay.hasLostRecords && !hasLostRecords) {
+                    return false;
+                }
+                ring.exchangeHandles(otherRing);
+                return true;
+            }
+        }).whenComplete((_, error) -> isOffline = error != null);
+    }
+
+    CompletableFuture<Void> closeFile() {
+        return DiskTasks.submitAction(device.backgroundExecutor(), loop, ring::close);
     }
 }

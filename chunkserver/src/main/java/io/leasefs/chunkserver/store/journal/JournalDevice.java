@@ -41,6 +41,10 @@ public final class JournalDevice {
         pendingOperations.abortOperations(cause);
     }
 
+    public long getFinishedCallCount() {
+        return calls.getFinishedCallCount();
+    }
+
     public boolean isIdle() {
         return taskCount.get() == 0;
     }

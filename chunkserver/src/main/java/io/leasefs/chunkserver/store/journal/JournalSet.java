@@ -1,5 +1,8 @@
 package io.leasefs.chunkserver.store.journal;
 
+import io.leasefs.chunkserver.disk.TaskAbortedException;
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -52,8 +55,17 @@ public final class JournalSet {
     /** The volume checks the data disk itself, so the path of a journal on it is checked only every 10 s. */
     private static final int LOCAL_PATH_CHECK_DIVISOR = 20;
 
+    /** A volume fails within this time if its whole disk does. A shorter outage costs only the replicas that it hits. */
+    private static final Duration MAX_LOCAL_FAILURE_DURATION = Duration.ofSeconds(5);
+
+    /** A failure after this time without one does not continue the backoff of the previous one. */
+    private static final Duration STABLE_PERIOD = Duration.ofMinutes(10);
+
     private static final Duration MAX_UNREADABLE_DURATION = Duration.ofDays(7);
     private static final int MAX_UNREADABLE_JOURNAL_COUNT = 4;
+
+    /** Keeps the replays of a failed journal with a bad sector to a tenth of the time. */
+    private static final int REOPEN_PAUSE_FACTOR = 9;
 
     /** A journal is checked for replicas to destage each time it has grown by this share, and trimmed by twice as much. */
     private static final int STEP_DIVISOR = 32;
@@ -72,10 +84,16 @@ public final class JournalSet {
     /** The journals that were missing or had read errors at the load. They stay in the state, because they may return. */
     private final Map<Long, JournalDescriptor> unreadableJournals = new LinkedHashMap<>();
 
+    private final UnusedJournals unusedJournals;
+
+    /** The failed journals whose files are being opened again, or were opened recently. */
+    private final Set<Journal> reopenedJournals = new HashSet<>();
+
     private @Nullable JournalStateWriter stateWriter;
     private @Nullable Journal activeJournal;
     private @Nullable JournalDescriptor createdJournal;
     private boolean hasLostRecords;
+    private boolean hasUsedDirectory;
     private boolean hasMissingJournal;
     private boolean hasUnreadableBlocks;
     private boolean isStarted;
@@ -95,7 +113,7 @@ public final class JournalSet {
     /**
      * @param maintenanceLoop has timers that end when the disk leaves service
      * @param growthListener runs periodically, and whenever a journal may need space
-     * @param reloadListener runs when a journal that the load could not read has become readable
+     * @param reloadListener runs when a journal has returned with other records than the replicas have
      */
     public JournalSet(
             EventLoop loop,
@@ -110,6 +128,8 @@ public final class JournalSet {
         this.options = options;
         this.growthListener = growthListener;
         this.reloadListener = reloadListener;
+        this.unusedJournals = new UnusedJournals(loop, dataDisk, options.device());
+        this.retryNanoTime = loop.getNanoTime();
     }
 
     /** Returns whether {@code name} is that of a journal's file. */
@@ -121,9 +141,13 @@ public final class JournalSet {
     public CompletableFuture<List<LoadedJournal>> loadJournals() {
         runChecks();
         List<LoadedJournal> loadedJournals = new ArrayList<>();
-        return DiskTasks.submitTask(dataDisk.writeExecutor(), loop, this::readState)
+        return DiskTasks.submitTask(dataDisk.writeExecutor(), loop, () -> JournalStateFile.readState(dataDisk.disk()))
                 .thenCompose(state -> {
                     hasLostRecords = state.getHasLostRecords();
+                    hasUsedDirectory = options.device() != null
+                            && (state.getHasUsedDirectory()
+                                    || state.getJournalsList().stream().anyMatch(JournalDescriptor::getIsExternal));
+                    state.getUnusedJournalsList().forEach(unusedJournals::addJournal);
                     stateWriter =
                             new JournalStateWriter(loop, dataDisk, state, this::describeState, this::trimJournals);
                     CompletableFuture<Void> result = completedFuture(null);
@@ -163,7 +187,7 @@ public final class JournalSet {
         return isDeviceOffline || readErrorNanoTime != null;
     }
 
-    public JournalStatus describeStatus(long backlogBytes) {
+    public JournalStatus describeStatus(long backlogBytes, int pendingFileCount) {
         Journal journal = activeJournal;
         long delayNanos = 0;
         if (journal != null && JournalStatus.isNearlyFull(journal.getUsedBytes(), journal.getSizeBytes())) {
@@ -174,14 +198,18 @@ public final class JournalSet {
                 && loop.getNanoTime() - lastBatchNanoTime < MIN_RETRY_DELAY.toNanos()) {
             delayNanos = journal.getWriter().getLastBatchNanos();
         }
+        JournalState state = describeState();
         return new JournalStatus(
                 journal == null ? 0 : journal.getSizeBytes(),
                 journal == null ? 0 : journal.getUsedBytes(),
                 backlogBytes,
+                pendingFileCount,
                 delayNanos,
                 isDegraded() || isProvisional(),
                 hasMissingJournal,
-                Stream.concat(describeState().getJournalsList().stream(), Stream.ofNullable(createdJournal))
+                journals.stream().anyMatch(Journal::isOffline),
+                hasUsedDirectory,
+                Stream.concat(state.getJournalsList().stream(), state.getUnusedJournalsList().stream())
                         .filter(JournalDescriptor::getIsExternal)
                         .map(RingFile::formatPath)
                         .toList(),
@@ -211,9 +239,11 @@ public final class JournalSet {
         }
     }
 
-    /** The errors of a journal on the data disk are that disk's, whose volume decides whether it has failed. */
+    /** A failed batch is repeated at its address, so only a new journal avoids an unwritable sector. */
     void handleWriteFailure(Journal journal, IOException cause) {
-        if (journal.isExternal()) {
+        boolean isJournalError = !(cause instanceof DiskFullException || cause instanceof TaskAbortedException);
+        if (journal.isExternal()
+                || (isJournalError && journal.getWriter().getFailingNanos() > MAX_LOCAL_FAILURE_DURATION.toNanos())) {
             retireJournal(journal, cause);
         }
     }
@@ -233,24 +263,6 @@ public final class JournalSet {
 
     private boolean isDegraded() {
         return activeJournal == null || activeJournal.isExternal() != (options.device() != null);
-    }
-
-    /** Also deletes the files of journals whose creation or deletion was interrupted. Blocks. */
-    private JournalState readState() throws IOException {
-        Disk disk = dataDisk.disk();
-        JournalState state = JournalStateFile.readState(disk);
-        List<String> paths =
-                state.getJournalsList().stream().map(RingFile::formatPath).toList();
-        try {
-            for (String name : disk.listDirectory(RingFile.DIRECTORY)) {
-                if (isJournalFile(name) && !paths.contains(RingFile.DIRECTORY + "/" + name)) {
-                    disk.deleteFile(RingFile.DIRECTORY + "/" + name);
-                }
-            }
-        } catch (NoSuchFileException _) {
-            // The disk has never had a journal of its own.
-        }
-        return state;
     }
 
     private @Nullable AttachedDisk findDevice(boolean isExternal) {
@@ -390,6 +402,7 @@ public final class JournalSet {
                 });
     }
 
+    /** The state lists the journal as unused before its file exists, so that a load deletes the file of an interrupted creation. */
     private CompletableFuture<Journal> createJournal(AttachedDisk device, boolean isExternal, long sizeBytes) {
         JournalDescriptor descriptor = JournalDescriptor.newBuilder()
                 .setId(loop.getRandom().nextLong(1, Long.MAX_VALUE))
@@ -398,15 +411,22 @@ public final class JournalSet {
                 .setSizeBytes(sizeBytes)
                 .build();
         createdJournal = descriptor;
-        return DiskTasks.submitTask(device.writeExecutor(), loop, () -> RingFile.createFile(device.disk(), descriptor))
+        return getStateWriter()
+                .updateOneSlot(true)
+                .thenCompose(_ -> DiskTasks.submitTask(
+                        device.writeExecutor(), loop, () -> RingFile.createFile(device.disk(), descriptor)))
                 .whenComplete((_, _) -> createdJournal = null)
                 .thenApply(ring -> {
+                    hasUsedDirectory |= isExternal;
                     journals.add(new Journal(loop, device, descriptor, ring, 0, false, this));
                     return journals.getLast();
                 });
     }
 
     private void postponeRetry() {
+        if (loop.getNanoTime() - retryNanoTime >= STABLE_PERIOD.toNanos()) {
+            retryDelayNanos = MIN_RETRY_DELAY.toNanos();
+        }
         retryNanoTime = loop.getNanoTime() + retryDelayNanos;
         retryDelayNanos = Math.min(2 * retryDelayNanos, MAX_RETRY_DELAY.toNanos());
     }
@@ -437,11 +457,12 @@ public final class JournalSet {
         }
         checkCount++;
         List.copyOf(journals).forEach(this::checkJournal);
+        unusedJournals.deleteFilesIfDue(getStateWriter());
         growthListener.run();
         trimIfUseful();
         Duration stateInterval = options.device() != null ? EXTERNAL_STATE_INTERVAL : LOCAL_STATE_INTERVAL;
         if (getStateWriter().getIdleNanos() >= stateInterval.toNanos()) {
-            DiskTasks.handleResult(loop, getStateWriter().updateOneSlot(), _ -> {}, this::logStateError);
+            DiskTasks.handleResult(loop, getStateWriter().updateOneSlot(false), _ -> {}, this::logStateError);
         }
         if (isDegraded() && !isActivating && loop.getNanoTime() - retryNanoTime >= 0) {
             DiskTasks.handleCompletion(loop, activateJournal(options.device() != null), () -> {});
@@ -450,17 +471,19 @@ public final class JournalSet {
 
     private void checkJournal(Journal journal) {
         journal.getWriter().checkBlockedRecords();
-        if (!journal.equals(activeJournal) && !isActivating && journal.isUnused()) {
+        if (!journal.equals(activeJournal)
+                && !isActivating
+                && journal.isUnused()
+                && !reopenedJournals.contains(journal)) {
             journals.remove(journal);
-            DiskTasks.handleResult(
-                    loop,
-                    getStateWriter()
-                            .updateBothSlots(false)
-                            .handle((_, error) -> error == null && !unreadableJournals.containsKey(journal.getId()))
-                            .thenCompose(journal::closeFile),
-                    _ -> {},
-                    error -> LOG.warn("Cannot delete journal {}: {}", journal.getName(), error.toString()));
-        } else if (!journal.isFailed() && (journal.isExternal() || checkCount % LOCAL_PATH_CHECK_DIVISOR == 0)) {
+            DiskTasks.handleResult(loop, journal.closeFile(), _ -> {}, _ -> {});
+            if (!unreadableJournals.containsKey(journal.getId())) {
+                unusedJournals.addJournal(journal.describeJournal());
+            }
+            return;
+        }
+        checkReads(journal);
+        if (!journal.isFailed() && (journal.isExternal() || checkCount % LOCAL_PATH_CHECK_DIVISOR == 0)) {
             AttachedDisk device = requireNonNull(findDevice(journal.isExternal()));
             DiskTasks.handleResult(
                     loop,
@@ -474,12 +497,52 @@ public final class JournalSet {
         }
     }
 
+    /** A read error is a bad sector, or shows that the handle has lost its device. Then writes fail too, and the journal with them. */
+    private void checkReads(Journal journal) {
+        if (!journal.isExternal()
+                || reopenedJournals.contains(journal)
+                || !journal.getWriter().isIdle()
+                || !journal.takeReadFailure()) {
+            return;
+        }
+        if (journal.isFailed()) {
+            reopenedJournals.add(journal);
+            reopenJournal(journal);
+        } else {
+            journal.getWriter().testWrite();
+        }
+    }
+
+    /** Only a new load can tell which replicas a journal that has returned incomplete has shortened. */
+    private void reopenJournal(Journal journal) {
+        long startNanos = loop.getNanoTime();
+        CompletableFuture<Void> attempt = journal.reopenFile().thenAccept(isComplete -> {
+            if (!isComplete && journals.contains(journal)) {
+                reloadListener.accept(new IOException("journal " + journal.getName() + " has returned incomplete"));
+            }
+        });
+        DiskTasks.handleCompletion(
+                loop,
+                attempt.exceptionally(_ -> null),
+                () -> maintenanceLoop.schedule(
+                        Math.clamp(
+                                REOPEN_PAUSE_FACTOR * (loop.getNanoTime() - startNanos),
+                                CHECK_INTERVAL.toNanos(),
+                                MAX_RETRY_DELAY.toNanos()),
+                        () -> reopenedJournals.remove(journal)));
+    }
+
     private JournalState describeState() {
         Map<Long, JournalDescriptor> descriptors = new LinkedHashMap<>(unreadableJournals);
         journals.forEach(journal -> descriptors.put(journal.getId(), journal.describeJournal()));
         return JournalState.newBuilder()
                 .addAllJournals(descriptors.values())
+                .addAllUnusedJournals(unusedJournals.listJournals())
+                .addAllUnusedJournals(Stream.ofNullable(createdJournal)
+                        .map(UnusedJournals::describeFile)
+                        .toList())
                 .setHasLostRecords(hasLostRecords)
+                .setHasUsedDirectory(hasUsedDirectory)
                 .build();
     }
 

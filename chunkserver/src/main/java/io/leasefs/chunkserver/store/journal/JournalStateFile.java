@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver.store.journal;
 
+import io.leasefs.protocol.disk.DiskFullException;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.leasefs.chunkserver.wire.JournalDescriptor;
 import io.leasefs.chunkserver.wire.JournalState;
@@ -63,6 +64,9 @@ final class JournalStateFile {
         try (DiskFile file = disk.createFile(TEMPORARY_PATH)) {
             file.writeBytes(0, encodeSlot(state), encodeSlot(state));
             file.sync();
+        } catch (DiskFullException e) {
+            disk.deleteFile(TEMPORARY_PATH);
+            throw e;
         }
         disk.renameFile(TEMPORARY_PATH, PATH);
         disk.syncDirectory("");

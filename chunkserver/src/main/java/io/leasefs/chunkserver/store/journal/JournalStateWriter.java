@@ -49,15 +49,14 @@ final class JournalStateWriter {
     }
 
     /** Writes the present state to the older slot, unless both slots have it. */
-    CompletableFuture<Void> updateOneSlot() {
-        return updateSlot(dataDisk.destageExecutor());
+    CompletableFuture<Void> updateOneSlot(boolean isUrgent) {
+        return updateSlot(isUrgent ? dataDisk.writeExecutor() : dataDisk.destageExecutor());
     }
 
     /** @param isUrgent whether writers or the start of the server wait for the result */
     CompletableFuture<Void> updateBothSlots(boolean isUrgent) {
-        Executor executor = isUrgent ? dataDisk.writeExecutor() : dataDisk.destageExecutor();
-        CompletableFuture<Void> first = updateSlot(executor);
-        return CompletableFuture.allOf(first, updateSlot(executor));
+        CompletableFuture<Void> first = updateOneSlot(isUrgent);
+        return CompletableFuture.allOf(first, updateOneSlot(isUrgent));
     }
 
     /** Starts in a task of its own, in which no batch has completed without its clients having retained their records. */

@@ -59,6 +59,11 @@ final class JournalWriter {
     private boolean isReleaseTimerRunning;
     private boolean isBusy;
     private int failedBatchCount;
+
+    /** Whether a batch follows even without records. */
+    private boolean isEmptyBatchDue;
+
+    private long firstFailureNanoTime;
     private long lastBatchNanos;
     private @Nullable Long blockedNanoTime;
     private @Nullable IOException failure;
@@ -101,6 +106,17 @@ final class JournalWriter {
 
     boolean isBlocked() {
         return blockedNanoTime != null;
+    }
+
+    /** Returns the time since the first of the consecutive batches that have failed. Valid after a failed batch. */
+    long getFailingNanos() {
+        return loop.getNanoTime() - firstFailureNanoTime;
+    }
+
+    /** Writes a batch even without records, so that a handle which no longer reaches the device fails the journal. */
+    void testWrite() {
+        isEmptyBatchDue = true;
+        scheduleBatch();
     }
 
     boolean isIdle() {
@@ -223,7 +239,7 @@ final class JournalWriter {
         int controlCount = batch.requests.size();
         dataRequests.fillBatch(batch, freeBytes, loop.getNanoTime());
         boolean hasData = batch.requests.size() > controlCount;
-        if (hasData || (hasDueControlRequest && controlCount > 0) || failedBatchCount == 1) {
+        if (hasData || (hasDueControlRequest && controlCount > 0) || (isEmptyBatchDue && freeBytes > 0)) {
             writeBatch(batch.requests, hasData);
         } else {
             batch.requests.reversed().forEach(controlRequests::addFirst);
@@ -250,6 +266,7 @@ final class JournalWriter {
 
     private void writeBatch(List<Request> requests, boolean hasData) {
         isBusy = true;
+        isEmptyBatchDue = false;
         long startNanos = loop.getNanoTime();
         pacer.recordBatchStart(startNanos);
         long address = endAddress;
@@ -298,7 +315,10 @@ final class JournalWriter {
 
     /** After a first failure a batch follows even without records, so that a replay does not find those of the failed one. */
     private void failBatch(List<Request> requests, boolean hasData, IOException error) {
-        failedBatchCount++;
+        if (++failedBatchCount == 1) {
+            isEmptyBatchDue = true;
+            firstFailureNanoTime = loop.getNanoTime();
+        }
         boolean retriesControl = hasData && error instanceof DiskFullException;
         for (Request request : requests.reversed()) {
             if (retriesControl && request.isControl) {

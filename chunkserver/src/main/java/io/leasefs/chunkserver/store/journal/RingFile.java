@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver.store.journal;
 
+import java.nio.file.NoSuchFileException;
 import io.leasefs.chunkserver.wire.JournalDescriptor;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
@@ -26,10 +27,13 @@ final class RingFile implements Closeable {
 
     private static final int MAX_SYNC_ATTEMPT_COUNT = 4;
 
+    /** Freeing a whole journal in one call can take so long that its device counts as hung. */
+    private static final long TRUNCATION_STEP_BYTES = 256 << 20;
+
     private final Disk disk;
     private final String path;
     private final long sizeBytes;
-    private final DiskFile file;
+    private volatile DiskFile file;
     private long allocatedBytes;
 
     private RingFile(Disk disk, JournalDescriptor descriptor, DiskFile file) {
@@ -48,10 +52,8 @@ final class RingFile implements Closeable {
     }
 
     static RingFile createFile(Disk disk, JournalDescriptor descriptor) throws IOException {
-        if (descriptor.getIsExternal()) {
-            DirectoryMarker.checkMarker(disk);
-        } else {
-            JournalStateFile.checkMounted(disk);
+        checkMounted(disk, descriptor);
+        if (!descriptor.getIsExternal()) {
             disk.createDirectory(DIRECTORY);
             disk.syncDirectory("");
         }
@@ -61,8 +63,32 @@ final class RingFile implements Closeable {
             disk.syncDirectory(descriptor.getIsExternal() ? "" : DIRECTORY);
             return ring;
         } catch (IOException e) {
-            ring.deleteFile();
+            ring.close();
+            disk.deleteFile(ring.path);
             throw e;
+        }
+    }
+
+    /** Fails while the device is unmounted, because the file may return with it. */
+    static void deleteFile(Disk disk, JournalDescriptor descriptor) throws IOException {
+        checkMounted(disk, descriptor);
+        try (DiskFile file = disk.openFile(formatPath(descriptor))) {
+            while (file.getSize() > TRUNCATION_STEP_BYTES) {
+                file.truncate(file.getSize() - TRUNCATION_STEP_BYTES);
+            }
+        } catch (NoSuchFileException _) {
+            checkMounted(disk, descriptor);
+            return;
+        }
+        disk.deleteFile(formatPath(descriptor));
+        disk.syncDirectory(descriptor.getIsExternal() ? "" : DIRECTORY);
+    }
+
+    private static void checkMounted(Disk disk, JournalDescriptor descriptor) throws IOException {
+        if (descriptor.getIsExternal()) {
+            DirectoryMarker.checkMarker(disk);
+        } else {
+            JournalStateFile.checkMounted(disk);
         }
     }
 
@@ -144,9 +170,11 @@ final class RingFile implements Closeable {
         }
     }
 
-    void deleteFile() throws IOException {
-        close();
-        disk.deleteFile(path);
+    /** Exchanges the handles of two instances of one file, neither of which is written any more. Does not block. */
+    void exchangeHandles(RingFile other) {
+        DiskFile previousFile = file;
+        file = other.file;
+        other.file = previousFile;
     }
 
     @Override

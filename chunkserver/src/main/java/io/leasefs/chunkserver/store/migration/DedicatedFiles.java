@@ -27,18 +27,34 @@ final class DedicatedFiles {
         return DIRECTORY + "/" + Math.floorMod(serialNumber, SUBDIRECTORY_COUNT);
     }
 
-    /** Returns the paths of all files and directories, each directory after its content. {@code names} is the listing of the log's directory. */
+    /**
+     * Returns the paths of the dedicated files, and of the directories that hold nothing else, each directory after its content.
+     * {@code names} is the listing of the log's directory.
+     */
     static List<String> listPaths(Disk disk, List<String> names) throws IOException {
         List<String> paths = new ArrayList<>();
         if (names.contains(DIRECTORY_NAME)) {
-            for (String subdirectory : disk.listDirectory(DIRECTORY)) {
-                String path = DIRECTORY + "/" + subdirectory;
-                disk.listDirectory(path).forEach(name -> paths.add(path + "/" + name));
-                paths.add(path);
-            }
-            paths.add(DIRECTORY);
+            addPaths(disk, DIRECTORY, paths);
         }
         return paths;
+    }
+
+    /** Returns false if {@code directory} holds a file of another program. */
+    private static boolean addPaths(Disk disk, String directory, List<String> paths) throws IOException {
+        boolean hasOnlyOwnFiles = true;
+        for (String name : disk.listDirectory(directory)) {
+            String path = directory + "/" + name;
+            Long number = Longs.tryParse(name.replace(SUFFIX, ""));
+            if (number != null && path.equals(getPath(number))) {
+                paths.add(path);
+            } else {
+                hasOnlyOwnFiles &= number != null && path.equals(getSubdirectory(number)) && addPaths(disk, path, paths);
+            }
+        }
+        if (hasOnlyOwnFiles) {
+            paths.add(directory);
+        }
+        return hasOnlyOwnFiles;
     }
 
     /** Returns the serial numbers of the files that exist. */

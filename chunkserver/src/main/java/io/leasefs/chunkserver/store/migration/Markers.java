@@ -37,7 +37,9 @@ final class Markers {
     static final String COMPLETE_NAME = "migrated";
 
     /** Earlier releases keep 4 MiB of zeros in this file. Its deletion makes space on a full disk. */
-    private static final String SPARE_PATH = Addresses.DIRECTORY + "/spare";
+    static final String SPARE_NAME = "spare";
+
+    private static final String SPARE_PATH = Addresses.DIRECTORY + "/" + SPARE_NAME;
 
     private static final Pattern NAME_PATTERN = Pattern.compile(
             "(-?\\d{1,19})(?:_(-?\\d{1,19}))?(?:_(\\d{1,19}))?\\.(copied|removed|corrupt|fenced|sealed)");
@@ -84,6 +86,13 @@ final class Markers {
             }
             disk.renameFile(path + TEMPORARY_SUFFIX, path);
         });
+    }
+
+    /** Also accepts the name of a marker whose creation was interrupted. */
+    static boolean isMarkerName(String name) {
+        String finalName =
+                name.endsWith(TEMPORARY_SUFFIX) ? name.substring(0, name.length() - TEMPORARY_SUFFIX.length()) : name;
+        return finalName.equals(COMPLETE_NAME) || NAME_PATTERN.matcher(finalName).matches();
     }
 
     static String getCorruptName(long serialNumber) {

@@ -76,7 +76,7 @@ public final class MigratingStore implements ReplicaStore {
 
     /** Returns whether an earlier release formatted the disk with a log. Such a release refuses the disk after its first load. Blocks. */
     public static boolean hasLog(Disk disk) throws IOException {
-        return disk.listDirectory("").contains(Addresses.DIRECTORY);
+        return LogFiles.hasLogFile(disk);
     }
 
     /** Ends the empty log that an interrupted format has left, and refuses a disk whose log holds replicas. Blocks. */
@@ -273,17 +273,10 @@ public final class MigratingStore implements ReplicaStore {
                         cause -> reloadListener.accept(cause));
     }
 
-    /** Starts the deletion of everything but the marker of the completion. Each load repeats it. */
+    /** Starts the deletion of the log's files, except for the marker of the completion. Each load repeats it. */
     private void deleteLogFiles() {
-        CompletableFuture<List<String>> listing = DiskTasks.submitTask(attachedDisk.backgroundExecutor(), loop, () -> {
-            List<String> names = attachedDisk.disk().listDirectory(Addresses.DIRECTORY);
-            return Stream.concat(
-                            DedicatedFiles.listPaths(attachedDisk.disk(), names).stream(),
-                            names.stream()
-                                    .filter(name -> !name.equals(Markers.COMPLETE_NAME))
-                                    .map(name -> Addresses.DIRECTORY + "/" + name))
-                    .toList();
-        });
+        CompletableFuture<List<String>> listing = DiskTasks.submitTask(
+                attachedDisk.backgroundExecutor(), loop, () -> LogFiles.listGarbagePaths(attachedDisk.disk()));
         DiskTasks.handleResult(
                 loop,
                 listing,

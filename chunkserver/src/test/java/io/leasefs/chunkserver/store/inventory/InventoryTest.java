@@ -91,7 +91,9 @@ final class InventoryTest implements StoreFixture.StoreType {
             if (fixture.host.isRunning()) {
                 fixture.host.cutPower();
             }
-            assertThat(new Inventory(disk.mountDisk(), FileReplicaStore.DIRECTORY).loadNames())
+            List<String> loadedNames = new ArrayList<>();
+            new Inventory(disk.mountDisk(), FileReplicaStore.DIRECTORY).loadNames(loadedNames::add);
+            assertThat(loadedNames)
                     .as("operation %d", operationCount)
                     .containsExactlyInAnyOrderElementsOf(disk.mountDisk().listDirectory(FileReplicaStore.DIRECTORY));
             inventoryCount += hasInventory() ? 1 : 0;
