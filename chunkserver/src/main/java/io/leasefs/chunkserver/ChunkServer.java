@@ -168,21 +168,20 @@ public final class ChunkServer {
 
         BufferLimits limits = BufferLimits.computeLimits(settings, volumes.getDiskCount());
         var pipelineService = new PipelineService(
-                loop,
-                pipelineNetwork,
-                endpoint,
-                volumes,
-                table,
-                replicaManager,
-                grants,
-                readers,
-                limits.writeBytes());
+                loop, pipelineNetwork, endpoint, volumes, table, replicaManager, grants, readers, limits.writeBytes());
         pipelineNetwork.listen(Protocols.PIPELINE, () -> loop, pipelineService::acceptConnection);
         var readService = new ReadService(loop, grants, readers, volumes, table, replicaManager, limits.readBytes());
         readService.listen(network, readLoops);
 
         var copier = new ReplicaCopier(
-                loop, pipelineNetwork, allocator, volumes, replicaManager, grants, settings.copyBytesPerSecond(), limits.copyBytesPerDisk());
+                loop,
+                pipelineNetwork,
+                allocator,
+                volumes,
+                replicaManager,
+                grants,
+                settings.copyBytesPerSecond(),
+                limits.copyBytesPerDisk());
         var scrubber = new Scrubber(
                 loop, volumes, table, replicaManager, settings.scrubPeriod(), settings.scrubBytesPerSecond());
         scrubber.start();

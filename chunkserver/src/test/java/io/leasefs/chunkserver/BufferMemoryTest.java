@@ -38,7 +38,8 @@ final class BufferMemoryTest {
         fixture.writeSealedChunk(0, chunkBytes);
         ReportCommand.Builder command = ReportCommand.newBuilder();
         for (int copyId = 1; copyId <= copyCount; copyId++) {
-            command.addCopies(ReplicaCommandTest.createCopy(0, chunkBytes, fixture.head).setCopyId(copyId));
+            command.addCopies(
+                    ReplicaCommandTest.createCopy(0, chunkBytes, fixture.head).setCopyId(copyId));
         }
         fixture.spare.getReports().sendCommand(TERM, ReportCommand.newBuilder());
         fixture.waitUntil(() -> fixture.spare.getReports().acceptedTerm == TERM);

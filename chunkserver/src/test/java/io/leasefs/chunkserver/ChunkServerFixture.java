@@ -1,6 +1,5 @@
 package io.leasefs.chunkserver;
 
-import java.util.Collections;
 import static io.leasefs.chunkserver.TestPackets.FILE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -39,6 +38,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;

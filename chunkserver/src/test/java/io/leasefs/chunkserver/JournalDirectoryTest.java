@@ -1,11 +1,8 @@
 package io.leasefs.chunkserver;
 
-import static io.leasefs.chunkserver.ChunkServerFixture.PIPELINE_ID;
-import static io.leasefs.chunkserver.ChunkServerFixture.VERSION;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.chunkserver.ChunkServerFixture.Server;
-import io.leasefs.chunkserver.ChunkServerFixture.Writer;
 import io.leasefs.chunkserver.store.journal.JournalSet;
 import io.leasefs.protocol.disk.DiskFile;
 import io.leasefs.testkit.SimulatedDisk;

@@ -39,7 +39,8 @@ final class ScrubberTest {
     /** Adds one chunk per second, and deletes the one that has expired. */
     private void replaceChunks(int secondCount, int retentionSeconds) {
         for (int count = 0; count < secondCount; count++) {
-            long endNanos = fixture.scheduler.getNanoTime() + Duration.ofSeconds(1).toNanos();
+            long endNanos =
+                    fixture.scheduler.getNanoTime() + Duration.ofSeconds(1).toNanos();
             fixture.writeSealedChunk(nextChunkIndex, 100);
             if (nextChunkIndex > retentionSeconds) {
                 server.getReports()

@@ -1,10 +1,10 @@
 package io.leasefs.testkit;
 
-import io.leasefs.protocol.disk.InodeCounts;
 import com.google.common.base.Splitter;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
 import io.leasefs.protocol.disk.DiskFullException;
+import io.leasefs.protocol.disk.InodeCounts;
 import io.leasefs.testkit.SimulatedDirectory.Subdirectory;
 import io.leasefs.testkit.SimulatedDisk.Operation;
 import io.netty.buffer.ByteBuf;

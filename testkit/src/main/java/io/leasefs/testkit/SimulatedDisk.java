@@ -1,11 +1,10 @@
 package io.leasefs.testkit;
 
-import io.leasefs.protocol.disk.InodeCounts;
-import java.util.function.Predicate;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.leasefs.protocol.disk.AttachedDisk;
 import io.leasefs.protocol.disk.Disk;
+import io.leasefs.protocol.disk.InodeCounts;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -298,7 +298,8 @@ public final class SimulatedDisk {
     InodeCounts countInodes() {
         return inodeCount == 0
                 ? InodeCounts.UNLIMITED
-                : new InodeCounts(inodeCount, Math.max(0, inodeCount - listFileSizes().size()));
+                : new InodeCounts(
+                        inodeCount, Math.max(0, inodeCount - listFileSizes().size()));
     }
 
     boolean isFailed() {

@@ -1,6 +1,5 @@
 package io.leasefs.chunkserver.disk;
 
-import io.leasefs.protocol.disk.InodeCounts;
 import static io.leasefs.chunkserver.disk.SpaceErrors.translateException;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -10,6 +9,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.leasefs.protocol.disk.DirectoryListing;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
+import io.leasefs.protocol.disk.InodeCounts;
 import io.leasefs.protocol.disk.ResourceLimitException;
 import io.netty.buffer.ByteBuf;
 import java.io.File;

@@ -1,14 +1,14 @@
 package io.leasefs.chunkserver.disk;
 
-import java.lang.foreign.MemorySegment;
-import io.leasefs.protocol.disk.InodeCounts;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import io.leasefs.protocol.disk.InodeCounts;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.nio.file.Path;

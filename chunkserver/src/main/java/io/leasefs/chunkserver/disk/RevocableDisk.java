@@ -1,9 +1,9 @@
 package io.leasefs.chunkserver.disk;
 
-import io.leasefs.protocol.disk.InodeCounts;
 import io.leasefs.protocol.disk.DirectoryListing;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
+import io.leasefs.protocol.disk.InodeCounts;
 import io.netty.buffer.ByteBuf;
 import java.io.Closeable;
 import java.io.IOException;

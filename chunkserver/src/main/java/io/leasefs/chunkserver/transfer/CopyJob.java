@@ -66,8 +66,7 @@ final class CopyJob implements AppendListener {
             failCopy(e.getFailure());
             return;
         }
-        reader = new CopySourceReader(
-                copier, command, volume, this::continueCopy, this::failCopy);
+        reader = new CopySourceReader(copier, command, volume, this::continueCopy, this::failCopy);
         continueCopy();
     }
 

@@ -1,7 +1,6 @@
 package io.leasefs.chunkserver.transfer;
 
 import io.leasefs.chunkserver.volume.Volume;
-import java.time.Duration;
 import io.leasefs.protocol.PipelineIds;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.read.ReadListener;
@@ -11,6 +10,7 @@ import io.leasefs.protocol.wire.CopySource;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.ReadRequest;
 import io.netty.buffer.ByteBuf;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;

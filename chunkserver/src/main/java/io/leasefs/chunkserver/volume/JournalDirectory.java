@@ -1,16 +1,12 @@
 package io.leasefs.chunkserver.volume;
 
 import io.leasefs.chunkserver.disk.DiskTasks;
-import io.leasefs.chunkserver.store.JournalStatus;
 import io.leasefs.chunkserver.store.journal.DirectoryMarker;
 import io.leasefs.chunkserver.store.journal.JournalDevice;
 import io.leasefs.chunkserver.store.journal.JournalOptions;
-import io.leasefs.chunkserver.store.journal.JournalSet;
 import io.leasefs.protocol.disk.AttachedDisk;
 import io.leasefs.protocol.runtime.EventLoop;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,6 +1,5 @@
 package io.leasefs.chunkserver.volume;
 
-import io.leasefs.protocol.disk.InodeCounts;
 import io.leasefs.chunkserver.disk.CallMonitor;
 import io.leasefs.chunkserver.disk.DirectoryLock;
 import io.leasefs.chunkserver.disk.DiskScheduler;
@@ -19,6 +18,7 @@ import io.leasefs.chunkserver.store.journal.JournalOptions;
 import io.leasefs.protocol.disk.AttachedDisk;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFullException;
+import io.leasefs.protocol.disk.InodeCounts;
 import io.leasefs.protocol.disk.ResourceLimitException;
 import io.leasefs.protocol.runtime.EventLoop;
 import java.io.IOException;

@@ -283,7 +283,9 @@ public final class VolumeSet {
             } else if (!volume.isFailed()) {
                 usage.setHasFailingDisk(true);
             }
-            if (!volume.isFailed() && (volume.getStore().isInventoryProvisional() || volume.getJournalStatus().hasOfflineJournal())) {
+            if (!volume.isFailed()
+                    && (volume.getStore().isInventoryProvisional()
+                            || volume.getJournalStatus().hasOfflineJournal())) {
                 usage.setHasProvisionalInventory(true);
             }
             if (!volume.isHealthy() && volume.getOutageNanos() < Protocols.DISK_OUTAGE_GRACE.toNanos()) {

@@ -22,7 +22,8 @@ final class DiskRotationTest {
         "100, 100, 2"
     })
     void weighsDiskByAvailableSpaceAndJournalFill(long availableBytes, long usedBytes, int expectedWeight) {
-        var journal = new JournalStatus(100, usedBytes, 0, 0, 0, false, false, false, false, List.of(), FeedLoad.getDefaultInstance());
+        var journal = new JournalStatus(
+                100, usedBytes, 0, 0, 0, false, false, false, false, List.of(), FeedLoad.getDefaultInstance());
 
         assertThat(DiskRotation.computeWeight(availableBytes, 100, journal)).isEqualTo(expectedWeight);
     }

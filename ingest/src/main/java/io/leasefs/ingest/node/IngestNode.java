@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +34,7 @@ public final class IngestNode implements IngestHost, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(IngestNode.class);
     private static final String STORAGE_ID_NAME = "storage-id";
     private static final String SPOOL_PREFIX = "spool-";
+    private static final Pattern SPOOL_NAME_PATTERN = Pattern.compile(SPOOL_PREFIX + "[0-9a-f]{16}");
 
     /** The spools hold the backlog, so the client's buffers can be small. */
     private static final long STREAM_BUFFER_BYTES = 2 << 20;
@@ -71,12 +73,18 @@ public final class IngestNode implements IngestHost, AutoCloseable {
 
     public static IngestNode startNode(IngestConfig config) throws IOException {
         var node = new IngestNode(config);
-        List<String> spoolNames = node.lockedDirectory.listFiles().stream()
-                .filter(name -> name.startsWith(SPOOL_PREFIX) && Files.isDirectory(node.directory.resolve(name)))
+        node.server.startServer(listSpoolNames(node.directory));
+        return node;
+    }
+
+    /** Omits the directories that the server has not named, because it deletes a spool without an index. */
+    static List<String> listSpoolNames(Path directory) throws IOException {
+        return DurableFiles.listDirectory(directory).stream()
+                .filter(Files::isDirectory)
+                .map(path -> path.getFileName().toString())
+                .filter(SPOOL_NAME_PATTERN.asMatchPredicate())
                 .map(name -> name.substring(SPOOL_PREFIX.length()))
                 .toList();
-        node.server.startServer(spoolNames);
-        return node;
     }
 
     /** Hands over the feeds and uploads the spools, which takes at most {@link IngestServer#STOP_TIMEOUT}. */

@@ -230,12 +230,11 @@ public final class RepairManager implements LocationSweeper.FindingListener {
                     "Run `leasefs admin repair --resume`."));
         }
         if (missingCount > 0) {
-            status.addAlerts(
-                    createAlert(
-                            AlertKind.CHUNKS_MISSING,
-                            missingCount + " chunks have no current replica, among them chunks of "
-                                    + Alerts.joinNames(sampleFilesWithMissingChunks()) + ".",
-                            "Restore the dead chunk servers. `leasefs fsck` lists the affected files; `leasefs rm --permanent` or `leasefs trash empty` gives one up."));
+            status.addAlerts(createAlert(
+                    AlertKind.CHUNKS_MISSING,
+                    missingCount + " chunks have no current replica, among them chunks of "
+                            + Alerts.joinNames(sampleFilesWithMissingChunks()) + ".",
+                    MissingChunkRemedy.describeRemedy(scope, status.getStorage().hasSalvage())));
         }
     }
 

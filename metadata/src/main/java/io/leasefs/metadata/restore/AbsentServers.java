@@ -21,15 +21,12 @@ final class AbsentServers {
     List<String> listNames() {
         if (listedNanos != scope.getNanos()) {
             listedNanos = scope.getNanos();
-            names = listNames(
-                    _ -> true,
-                    server -> server.getUsage().getFailedDisksCount() > 0
-                            || server.getUsage().getHasProvisionalInventory());
+            names = listNames(_ -> true, server -> server.getUsage().getFailedDisksCount() > 0);
         }
         return names;
     }
 
-    /** Omits the servers and offline disks that are declared dead. */
+    /** Omits the servers and offline disks that are declared dead. An offline journal counts until its own server gives it up. */
     List<String> listUndeclaredNames() {
         return listNames(record -> !record.getIsDead(), scope.directory().getOfflineDisks()::isDiskAwaited);
     }
@@ -44,6 +41,7 @@ final class AbsentServers {
                                 .filter(ServerState::isResponsive)
                                 .filter(server -> !server.getStream().isCaughtUp(scope.term())
                                         || server.getUsage().getHasFailingDisk()
+                                        || server.getUsage().getHasProvisionalInventory()
                                         || hasAwaitedDisk.test(server))
                                 .map(server -> server.getHello().getName()))
                 .distinct()

@@ -157,7 +157,8 @@ final class FileSalvage {
         }
         List<String> absentNames = salvage.absentServers().listUndeclaredNames();
         if (!absentNames.isEmpty()) {
-            return "These silent chunk servers or their offline disks may hold more: %s. Restore them, or run `leasefs admin declare-dead` first."
+            return ("These silent chunk servers or their offline disks or journals may hold more: %s. Restore them, or run "
+                            + "`leasefs admin declare-dead` first. To give up an offline journal, restart its server with `--format`.")
                     .formatted(joinNames(absentNames));
         }
         if (plan == null) {

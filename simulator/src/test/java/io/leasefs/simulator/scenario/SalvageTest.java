@@ -64,6 +64,32 @@ class SalvageTest extends RestoreFixture {
     }
 
     @Test
+    void acceptsNoLossWhileAJournalDeviceIsOffline() throws IOException {
+        startCluster(1, OPTIONS.withJournalDisk(true));
+        writer = writerClient.createFile(PATH);
+        flushBytes(1000);
+        ByteString backup = cluster.takeBackup();
+        flushBytes(1000);
+        writerClient.crashProcess();
+        cluster.getChunkServers().forEach(server -> {
+            server.crashProcess();
+            server.findJournalDisk().setFailed(true);
+            server.startProcess();
+        });
+        startRestore(backup);
+        runForSeconds(120);
+
+        assertThatThrownBy(this::acceptDataLoss).hasMessageContaining("offline journal");
+
+        for (SimulatedChunkServer server : cluster.getChunkServers()) {
+            server.findJournalDisk().wipeDisk();
+            server.formatJournalDisk();
+        }
+        runForSeconds(60);
+        acceptLossOnceAllowed();
+    }
+
+    @Test
     void salvagesNewerFilesLaterLeasesAndUnflushedBytes() throws IOException {
         startRecording(1);
         flushBytes(1000);

@@ -103,6 +103,26 @@ final class JournalDeviceTest {
         assertThat(listAlertKinds()).doesNotContain("journal_failed");
     }
 
+    @Test
+    void readsJournalsThatAreMountedAgainAndAdvisesNoDeletionMeanwhile() throws IOException {
+        SimulatedClient.BlockingWriter writer = client.createFile(PATH);
+        writer.writeAndFlush(expectedBytes);
+        servers.forEach(server -> server.findJournalDisk().setFailed(true));
+        writer.writeAndFlush(expectedBytes);
+        writer.closeFile();
+        cluster.runFor(Duration.ofMinutes(1));
+        assertThat(cluster.waitForResult(client.getAsyncClient().getClusterStatus())
+                        .getAlertsList())
+                .anyMatch(alert -> alert.getKind().equals("chunks_missing"))
+                .noneMatch(alert -> alert.getRemedy().contains("rm --permanent"));
+
+        servers.forEach(server -> server.findJournalDisk().remountDisk());
+        cluster.runFor(Duration.ofMinutes(1));
+
+        assertThat(client.readFile(PATH)).startsWith(expectedBytes).hasSize(2 * expectedBytes.length);
+        cluster.waitUntil(() -> cluster.isFullyReplicated(PATH));
+    }
+
     private List<String> listAlertKinds() throws IOException {
         return cluster.waitForResult(client.getAsyncClient().getClusterStatus()).getAlertsList().stream()
                 .map(Alert::getKind)

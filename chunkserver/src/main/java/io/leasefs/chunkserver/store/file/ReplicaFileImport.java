@@ -1,6 +1,5 @@
 package io.leasefs.chunkserver.store.file;
 
-import java.util.ArrayList;
 import com.google.common.primitives.Longs;
 import io.leasefs.chunkserver.store.ReplicaHeader;
 import io.leasefs.chunkserver.store.SealedReplica;
@@ -9,8 +8,8 @@ import io.leasefs.chunkserver.store.packet.IndexFooter;
 import io.leasefs.chunkserver.store.packet.PacketIndex;
 import io.leasefs.protocol.disk.DiskFile;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** Turns files of packets of version 1 that another store has written into replica files. Methods without a future block. */

@@ -1,11 +1,11 @@
 package io.leasefs.chunkserver.store.inventory;
 
-import io.leasefs.protocol.disk.InodeCounts;
 import static java.util.Objects.requireNonNull;
 
 import io.leasefs.protocol.disk.DirectoryListing;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
+import io.leasefs.protocol.disk.InodeCounts;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.List;

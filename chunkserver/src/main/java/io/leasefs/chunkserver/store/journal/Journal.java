@@ -1,7 +1,5 @@
 package io.leasefs.chunkserver.store.journal;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.nio.file.NoSuchFileException;
 import static java.util.Objects.requireNonNull;
 
 import io.leasefs.chunkserver.disk.DiskTasks;
@@ -16,11 +14,13 @@ import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.FeedLoad;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -306,23 +306,24 @@ public final class Journal {
     CompletableFuture<Boolean> reopenFile() {
         JournalDescriptor expected = describeJournal();
         return DiskTasks.submitTask(device.readExecutor(), loop, () -> {
-            JournalReplay replay;
-            try {
-                replay = JournalReplay.replayJournal(device.disk(), expected);
-            } catch (NoSuchFileException _) {
-                return false;
-            }
-            try (RingFile otherRing = replay.ring) {
-                if (replay.hasReadError) {
-                    throw new IOException("journal " + getName() + " has unreadable blocks");
-                }
-                if (replay.hasLostRecords && !hasLostRecords) {
-                    return false;
-                }
-                ring.exchangeHandles(otherRing);
-                return true;
-            }
-        }).whenComplete((_, error) -> isOffline = error != null);
+                    JournalReplay replay;
+                    try {
+                        replay = JournalReplay.replayJournal(device.disk(), expected);
+                    } catch (NoSuchFileException _) {
+                        return false;
+                    }
+                    try (RingFile otherRing = replay.ring) {
+                        if (replay.hasReadError) {
+                            throw new IOException("journal " + getName() + " has unreadable blocks");
+                        }
+                        if (replay.hasLostRecords && !hasLostRecords) {
+                            return false;
+                        }
+                        ring.exchangeHandles(otherRing);
+                        return true;
+                    }
+                })
+                .whenComplete((_, error) -> isOffline = error != null);
     }
 
     CompletableFuture<Void> closeFile() {

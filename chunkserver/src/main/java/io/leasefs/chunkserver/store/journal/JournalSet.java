@@ -1,19 +1,16 @@
 package io.leasefs.chunkserver.store.journal;
 
-import io.leasefs.chunkserver.disk.TaskAbortedException;
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.leasefs.chunkserver.disk.DiskTasks;
+import io.leasefs.chunkserver.disk.TaskAbortedException;
 import io.leasefs.chunkserver.store.JournalStatus;
 import io.leasefs.chunkserver.store.ReplicaStore;
 import io.leasefs.chunkserver.wire.JournalDescriptor;
 import io.leasefs.chunkserver.wire.JournalState;
 import io.leasefs.protocol.disk.AttachedDisk;
-import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFullException;
 import io.leasefs.protocol.disk.ResourceLimitException;
 import io.leasefs.protocol.runtime.EventLoop;
@@ -22,9 +19,11 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;

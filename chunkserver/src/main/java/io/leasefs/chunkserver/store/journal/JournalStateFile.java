@@ -1,12 +1,12 @@
 package io.leasefs.chunkserver.store.journal;
 
-import io.leasefs.protocol.disk.DiskFullException;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.leasefs.chunkserver.wire.JournalDescriptor;
 import io.leasefs.chunkserver.wire.JournalState;
 import io.leasefs.protocol.Crc32c;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
+import io.leasefs.protocol.disk.DiskFullException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;

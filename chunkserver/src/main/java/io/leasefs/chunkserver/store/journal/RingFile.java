@@ -1,6 +1,5 @@
 package io.leasefs.chunkserver.store.journal;
 
-import java.nio.file.NoSuchFileException;
 import io.leasefs.chunkserver.wire.JournalDescriptor;
 import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
@@ -8,6 +7,7 @@ import io.leasefs.protocol.disk.ResourceLimitException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -87,7 +87,10 @@ final class UnusedJournals {
         retryNanoTime = loop.getNanoTime() + RETRY_DELAY.toNanos();
         if (!lastProblem.equals(error.toString())) {
             lastProblem = error.toString();
-            LOG.warn("Cannot delete a journal of disk {} yet: {}", dataDisk.disk().getName(), lastProblem);
+            LOG.warn(
+                    "Cannot delete a journal of disk {} yet: {}",
+                    dataDisk.disk().getName(),
+                    lastProblem);
         }
     }
 }

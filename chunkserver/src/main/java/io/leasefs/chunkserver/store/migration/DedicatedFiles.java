@@ -48,7 +48,8 @@ final class DedicatedFiles {
             if (number != null && path.equals(getPath(number))) {
                 paths.add(path);
             } else {
-                hasOnlyOwnFiles &= number != null && path.equals(getSubdirectory(number)) && addPaths(disk, path, paths);
+                hasOnlyOwnFiles &=
+                        number != null && path.equals(getSubdirectory(number)) && addPaths(disk, path, paths);
             }
         }
         if (hasOnlyOwnFiles) {

@@ -92,7 +92,8 @@ final class Markers {
     static boolean isMarkerName(String name) {
         String finalName =
                 name.endsWith(TEMPORARY_SUFFIX) ? name.substring(0, name.length() - TEMPORARY_SUFFIX.length()) : name;
-        return finalName.equals(COMPLETE_NAME) || NAME_PATTERN.matcher(finalName).matches();
+        return finalName.equals(COMPLETE_NAME)
+                || NAME_PATTERN.matcher(finalName).matches();
     }
 
     static String getCorruptName(long serialNumber) {

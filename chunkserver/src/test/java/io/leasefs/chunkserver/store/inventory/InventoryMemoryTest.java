@@ -1,8 +1,8 @@
 package io.leasefs.chunkserver.store.inventory;
 
-import io.leasefs.chunkserver.disk.LocalDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leasefs.chunkserver.disk.LocalDisk;
 import io.leasefs.chunkserver.store.ReplicaStore;
 import io.leasefs.chunkserver.store.StoreFixture;
 import io.leasefs.chunkserver.store.StoredReplica;

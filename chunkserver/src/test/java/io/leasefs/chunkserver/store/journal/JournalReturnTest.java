@@ -159,7 +159,7 @@ final class JournalReturnTest {
             journal.journalDisk.remountDisk();
             fixture.scheduler.runFor(Duration.ofMillis(random.nextInt(100, 20_000)));
             if (random.nextInt(3) == 0) {
-                journal.sizeBytes = (1 << 20) << random.nextInt(2);
+                journal.sizeBytes = (1L << 20) << random.nextInt(2);
                 replicas = new ArrayList<>(journal.restartStore().values().stream()
                         .map(UnsealedReplica.class::cast)
                         .toList());

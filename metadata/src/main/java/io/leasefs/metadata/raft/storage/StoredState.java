@@ -24,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.commons.io.input.TaggedInputStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,7 +40,7 @@ public final class StoredState implements JRaftServiceFactory {
     private static final Logger logger = LoggerFactory.getLogger(StoredState.class);
     private static final String STATE_DIRECTORY = "raft";
     private static final String DAMAGED_DIRECTORY = "damaged";
-    private static final String IMPORT_DIRECTORY = "import";
+    private static final String IMPORT_DIRECTORY = STATE_DIRECTORY + ".import" + DurableFiles.TEMPORARY_SUFFIX;
     private static final String MARKER_FILE = "incomplete";
     private static final String LOSS_FILE = "lost-entries";
     private static final String DIVERGENCE_FILE = "diverged";
@@ -47,6 +48,8 @@ public final class StoredState implements JRaftServiceFactory {
     private static final String COMMIT_HINT_FILE = "commit-hint";
     private static final String LOG_DIRECTORY = "log";
     private static final String IMAGE_DIRECTORY = "images";
+    private static final Set<String> STATE_NAMES = Set.of(
+            MARKER_FILE, LOSS_FILE, DIVERGENCE_FILE, TERM_FILE, COMMIT_HINT_FILE, LOG_DIRECTORY, IMAGE_DIRECTORY);
 
     private final Path directory;
     private final TermFile termFile;
@@ -147,6 +150,9 @@ public final class StoredState implements JRaftServiceFactory {
     /** Keeps one damaged copy. A partial refill never replaces the complete copy that preceded it. */
     private static void quarantineState(Path directory) throws IOException {
         Path damagedDirectory = directory.resolveSibling(DAMAGED_DIRECTORY);
+        if (DurableFiles.checkExistence(damagedDirectory) && !holdsOnlyState(damagedDirectory)) {
+            renameToUnusedName(damagedDirectory);
+        }
         if (DurableFiles.checkExistence(directory.resolve(MARKER_FILE))
                 && DurableFiles.checkExistence(damagedDirectory)) {
             DurableFiles.deletePath(getTemporaryDirectory(directory));
@@ -155,6 +161,22 @@ public final class StoredState implements JRaftServiceFactory {
             DurableFiles.deletePath(damagedDirectory);
             DurableFiles.renamePath(directory, damagedDirectory);
         }
+    }
+
+    private static boolean holdsOnlyState(Path directory) throws IOException {
+        return Files.isDirectory(directory)
+                && DurableFiles.listDirectory(directory).stream()
+                        .map(path -> path.getFileName().toString().replace(DurableFiles.TEMPORARY_SUFFIX, ""))
+                        .allMatch(STATE_NAMES::contains);
+    }
+
+    private static void renameToUnusedName(Path path) throws IOException {
+        Path target = path;
+        for (int number = 1; DurableFiles.checkExistence(target); number++) {
+            target = path.resolveSibling(path.getFileName() + "." + number);
+        }
+        logger.warn("Renaming {} to {}, because it holds files that the server has not written", path, target);
+        DurableFiles.renamePath(path, target);
     }
 
     private static void createEmptyState(Path directory) throws IOException {

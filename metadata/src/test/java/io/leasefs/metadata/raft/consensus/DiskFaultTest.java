@@ -62,6 +62,24 @@ class DiskFaultTest {
     }
 
     @Test
+    void damagedMemberDeletesNoFileOfTheOperator() throws IOException {
+        try (var group = new TestGroup(directory, 3, TestGroup.NO_IMAGES)) {
+            group.commitEntries(1);
+            group.assertAcknowledgedEntriesEverywhere();
+            TestMember member = group.getOtherMembers(group.waitForLeader()).getFirst();
+            member.stop();
+            TestGroup.flipMiddleBit(member.directory.resolve("raft/term"));
+            Files.createFile(
+                    Files.createDirectory(member.directory.resolve("damaged")).resolve("notes.txt"));
+
+            member.start();
+
+            assertThat(member.directory.resolve("damaged/term")).exists();
+            assertThat(member.directory.resolve("damaged.1/notes.txt")).exists();
+        }
+    }
+
+    @Test
     void twoDamagedLogsOfFiveLoseNothing() throws IOException {
         try (var group = new TestGroup(directory, 5, TestGroup.NO_IMAGES)) {
             group.commitEntries(1);
