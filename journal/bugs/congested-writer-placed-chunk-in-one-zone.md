@@ -7,7 +7,9 @@ The run did not record that chunk's servers, so this cause is inferred. The test
 Repair would have moved the sealed chunk, but the zone failed first.
 
 **Fix.** Only the zone with the most silent servers is excluded. The others' silent servers are still avoided one by one.
+If the writer finds running servers silent in every zone, which covers two zones, spanning two outweighs all its suspicions. One-level zones follow the same rules.
 
-**Cost.** If two of three zones really fail at once, a flush waits until the leader has missed their heartbeats. With two zones, a congested writer can still exclude one.
+**Cost.** If two of three zones really fail at once, a flush waits until the leader has missed their heartbeats. A writer that finds only one of two zones silent still excludes it: that cannot be told from a partition,
+in which the feed must go on. Its chunk is marked, and is left or spread within seconds.
 
-**Test.** `ReplicaPlacerTest.silentServersOfTwoZonesDoNotConfineChunkToTheThird`.
+**Test.** `ReplicaPlacerTest.silentServersOfTwoZonesDoNotConfineChunkToTheThird` and `congestedWriterGetsTwoZones`.

@@ -104,6 +104,11 @@ public final class PipelineService {
         List.copyOf(writeStreams).forEach(ReplicaWriteStream::failIfDecommissioned);
     }
 
+    /** See {@code ReportCommand.ended_pipeline_ids}. */
+    public void endPipelines(Set<Long> pipelineIds) {
+        List.copyOf(writeStreams).forEach(stream -> stream.failIfAmong(pipelineIds));
+    }
+
     /** A journal's failure reaches no idle stream, whose writer would keep a reserve that takes no packet. */
     public void endStreamsOfFailedReplicas() {
         List.copyOf(writeStreams).forEach(ReplicaWriteStream::failIfReplicaHasFailed);

@@ -28,6 +28,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -139,6 +140,14 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
         if (service.getDecommissionId() != 0) {
             failLocally(LeaseFsException.create(
                     ErrorCode.UNAVAILABLE, "chunk server %s is decommissioned", service.localEndpoint.getAddress()));
+        }
+    }
+
+    void failIfAmong(Set<Long> pipelineIds) {
+        if (pipelineIds.contains(create.getPipelineId())) {
+            failStream(LeaseFsException.create(
+                            ErrorCode.UNAVAILABLE, "the leader has ended the pipeline of chunk %s", chunkId)
+                    .getFailure());
         }
     }
 

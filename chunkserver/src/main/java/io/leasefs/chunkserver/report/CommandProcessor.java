@@ -28,6 +28,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -141,6 +142,9 @@ public final class CommandProcessor {
 
         if (command.hasDecommissionId()) {
             pipelineService.setDecommissionId(command.getDecommissionId());
+        }
+        if (command.getEndedPipelineIdsCount() > 0) {
+            pipelineService.endPipelines(Set.copyOf(command.getEndedPipelineIdsList()));
         }
         if (command.hasCopyBytesPerSecond()) {
             copier.setRateOverride(command.getCopyBytesPerSecond());

@@ -34,7 +34,7 @@ final class Redundancy {
         problems.addAll(listDiskProblems(storage.getServersList()));
         long chunkCount = storage.getUnderReplicatedChunkCount() + storage.getMissingChunkCount();
         if (chunkCount > 0) {
-            problems.add(chunkCount + " chunks lack three current replicas");
+            problems.add(chunkCount + " chunks lack three current replicas or a second zone");
         } else if (storage.getIsSweepPending()) {
             problems.add("the leader is checking the replicas of its chunks");
         }

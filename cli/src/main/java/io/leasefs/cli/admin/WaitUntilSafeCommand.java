@@ -78,10 +78,16 @@ final class WaitUntilSafeCommand extends ConnectedCommand {
         }
         long usableCount = leader.getStorage().getServersList().stream()
                 .filter(server -> server.getState() == ChunkServerStatus.State.LIVE
-                        && server.getDecommission() == ChunkServerStatus.Decommission.IN_SERVICE)
+                        && server.getDecommission() == ChunkServerStatus.Decommission.IN_SERVICE
+                        && !server.getIsFull())
                 .count();
         if (!isMetadataOnly && usableCount <= Protocols.REPLICA_COUNT) {
-            stdout.printLine("Flushes wait while one of the %d chunk servers is down.", usableCount);
+            stdout.printLine(
+                    "Flushes wait while one of the %d chunk servers%s is down.",
+                    usableCount,
+                    leader.getStorage().getServersList().stream().anyMatch(ChunkServerStatus::getIsFull)
+                            ? " with space"
+                            : "");
         }
     }
 }

@@ -38,6 +38,10 @@ public enum AlertKind {
             WARNING,
             "a further copy would take the [headroom](../guides/operations.md#a-full-cluster) of the live feeds",
             "restore or add servers, or delete files"),
+    LAST_REPLICAS_WAIT_FOR_SPACE(
+            CRITICAL,
+            "chunks with one replica are not copied, because that would leave the live feeds less than half of their [headroom](../guides/operations.md#a-full-cluster)",
+            "restore or add servers, or delete files"),
     REPAIR_PAUSED(WARNING, "an operator has paused repair", "`admin repair --resume`"),
     DOMAIN_LOSS_EXCEEDS_SPACE(
             WARNING,
@@ -162,6 +166,10 @@ public enum AlertKind {
             CRITICAL,
             "chunks have no current replica. The bytes that stale or damaged replicas hold stay readable",
             "start a dead server. `fsck` lists the files, and **`rm --permanent`** deletes one; for a file in the trash, **`trash empty PATH`**"),
+    FAILURE_DOMAIN_MISMATCH(
+            WARNING,
+            "the `failure.domain` of chunk servers is missing or does not fit the others' levels, so they count for no [zone](../design/placement.md#zones)",
+            "correct it, and restart them"),
     DUPLICATE_SERVER_NAME(
             WARNING, "two connected chunk servers have one `name`; only the registered one is used", "rename one"),
     SERVER_DRAINING(

@@ -8,15 +8,19 @@ import io.leasefs.metadata.alert.AlertKind;
 import io.leasefs.metadata.report.AvailabilityScan;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.LocationSweeper;
+import io.leasefs.metadata.report.ReportStream;
 import io.leasefs.metadata.report.ServerState;
 import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.metadata.wire.Edit;
+import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.Maintenance;
 import io.leasefs.protocol.wire.MaintenanceStatus;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -44,6 +48,9 @@ public final class DomainMaintenance {
     private final BooleanSupplier isViewComplete;
     private final LocationSweeper sweeper;
     private final Long2LongOpenHashMap drainNanosByStorageId = new Long2LongOpenHashMap();
+    /** The other servers that have responded since the scans began, each with its disk fault count at that time. */
+    private final Map<ReportStream, Integer> faultCountsByOutsideStream = new HashMap<>();
+
     private Maintenance maintenance = Maintenance.getDefaultInstance();
     private long expiryNanos;
     private long nextScanNanos;
@@ -80,8 +87,8 @@ public final class DomainMaintenance {
             expiryNanos = scope.getNanos() + RETRY_INTERVAL_NANOS;
             scope.proposeEdit(Edit.newBuilder().setEndMaintenanceId(maintenance.getId()), _ -> {});
         }
-        if (findDiskProblem().isPresent()) {
-            // A scan counts the replicas of such a disk. If the disk fails, their removal needs time to arrive.
+        if (findDiskProblem().isPresent() || isScanOutdated()) {
+            // A scan counts the replicas of a failing disk. If the disk fails, their removal needs time to arrive.
             discardScan();
             nextScanNanos = scope.getNanos() + RETRY_INTERVAL_NANOS;
         }
@@ -92,7 +99,7 @@ public final class DomainMaintenance {
         if (isScanFinished()) {
             dependentChunkCount = countDependentChunks();
         }
-        if (scan != null && (scan.isOutdated() || (isScanFinished() && dependentChunkCount > 0))) {
+        if (isScanFinished() && dependentChunkCount > 0) {
             discardScan();
             nextScanNanos = scope.getNanos() + RETRY_INTERVAL_NANOS;
         }
@@ -100,6 +107,20 @@ public final class DomainMaintenance {
                 && scope.getNanos() >= nextScanNanos
                 && findPrerequisite().isEmpty()) {
             trackedScan = TrackedChunkScan.startScan(scope);
+        }
+        if (trackedScan != null && !isScanFinished()) {
+            scope.directory().getServers().stream()
+                    .filter(server -> server.isResponsive() && server.isMember() && !server.isInMaintenance())
+                    .forEach(server ->
+                            faultCountsByOutsideStream.putIfAbsent(server.getStream(), server.getDiskFaultCount()));
+        }
+    }
+
+    /** Follows a report that a replica is removed, stale, corrupt or unsealed, in which case it may be damaged. */
+    public void onReplicaLost(ChunkId chunkId) {
+        if (trackedScan != null && TrackedChunkScan.isDependent(scope, chunkId)) {
+            discardScan();
+            nextScanNanos = scope.getNanos() + RETRY_INTERVAL_NANOS;
         }
     }
 
@@ -154,6 +175,13 @@ public final class DomainMaintenance {
         return scan != null && scan.isFinished();
     }
 
+    /** Returns whether a server on which the scans rely has become silent, has reconnected, or has had a disk fault. */
+    private boolean isScanOutdated() {
+        return faultCountsByOutsideStream.entrySet().stream()
+                .anyMatch(entry -> !entry.getKey().isResponsive()
+                        || entry.getKey().getServer().getDiskFaultCount() != entry.getValue());
+    }
+
     private long countDependentChunks() {
         return requireNonNull(scan).getDependentChunkCount()
                 + requireNonNull(trackedScan).getDependentChunkCount();
@@ -161,6 +189,7 @@ public final class DomainMaintenance {
 
     private void discardScan() {
         trackedScan = null;
+        faultCountsByOutsideStream.clear();
         if (scan != null) {
             scan.cancelScan();
             scan = null;
@@ -198,7 +227,7 @@ public final class DomainMaintenance {
     }
 
     private String describeScan() {
-        if (scan != null && scan.isFinished() && countDependentChunks() == 0 && !scan.isOutdated()) {
+        if (scan != null && scan.isFinished() && countDependentChunks() == 0 && !isScanOutdated()) {
             return "";
         }
         return dependentChunkCount > 0

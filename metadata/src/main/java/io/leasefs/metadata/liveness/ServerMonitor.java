@@ -6,11 +6,14 @@ import static io.leasefs.metadata.alert.Alerts.joinNames;
 import io.leasefs.metadata.alert.AlertKind;
 import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.namespace.ChunkServerTable;
+import io.leasefs.metadata.placement.Topology;
 import io.leasefs.metadata.report.LeaderScope;
+import io.leasefs.metadata.report.LocationSweeper;
 import io.leasefs.metadata.report.ReportStream;
 import io.leasefs.metadata.report.ServerState;
 import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.metadata.wire.Edit;
+import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.ChunkServerStatus;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.ServerEndpoint;
@@ -24,6 +27,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,6 +58,7 @@ public final class ServerMonitor {
     private final long startNanos;
     private final Long2LongOpenHashMap lastLiveNanos = new Long2LongOpenHashMap();
     private final StabilityMonitor stability;
+    private final LocationSweeper sweeper;
 
     /** The members that have been live in this term. A report stays in the index until the next one is complete. */
     private final LongSet reportedStorageIds = new LongOpenHashSet();
@@ -61,11 +66,13 @@ public final class ServerMonitor {
     private final Set<String> namesWithPendingEdit = new HashSet<>();
     private final List<String> duplicateNames = new ArrayList<>();
     private final List<ChunkServerRecord> absentServers = new ArrayList<>();
+    private Set<ServerState> unreachableServers = Set.of();
     private long nextCheckNanos;
     private long holdEndNanos;
     private boolean isViewComplete;
 
-    public ServerMonitor(LeaderScope scope, MetadataSettings settings) {
+    public ServerMonitor(LeaderScope scope, MetadataSettings settings, LocationSweeper sweeper) {
+        this.sweeper = sweeper;
         this.scope = scope;
         registrations = scope.state().getChunkServers();
         deadTimeoutNanos = settings.deadServerTimeout().toNanos();
@@ -113,6 +120,7 @@ public final class ServerMonitor {
                 absentServers.add(server);
             }
         }
+        markAbsentServers();
         if (!isViewComplete && listUnreportedServers().isEmpty()) {
             LOG.info("The view is complete, with {} chunk servers", memberCount);
             isViewComplete = true;
@@ -131,6 +139,22 @@ public final class ServerMonitor {
                 LOG.warn("Declaring chunk server {} dead", server.getName());
             }
         }
+    }
+
+    /** Has the chunks sought that are left with one reachable replica. Those that lack a replica are in the repair queue already. */
+    private void markAbsentServers() {
+        Set<Long> absentIds =
+                absentServers.stream().map(ChunkServerRecord::getStorageId).collect(Collectors.toSet());
+        scope.directory().getServers().forEach(server -> server.setAbsent(absentIds.contains(server.getStorageId())));
+        Set<ServerState> servers = scope.directory().getServers().stream()
+                .filter(ServerState::isUnreachable)
+                .collect(Collectors.toSet());
+        if (servers.size() >= Protocols.REPLICA_COUNT - 1
+                && !absentIds.isEmpty()
+                && !unreachableServers.containsAll(servers)) {
+            sweeper.requestSweep();
+        }
+        unreachableServers = servers;
     }
 
     /** A flapping server counts only once it stays away, which is still before any server of a partition is declared dead. */
@@ -183,6 +207,18 @@ public final class ServerMonitor {
                     "Many chunk servers are absent at once, so they are declared dead only after the partition hold"
                             + " timeout: " + joinNames(awaitedNames) + ".",
                     remedy));
+        }
+        Topology topology = scope.directory().getTopology();
+        List<String> mismatchedNames = registrations.getServers().stream()
+                .filter(server -> topology.isMismatched(topology.getDomain(server.getStorageId())))
+                .map(server -> server.getName() + " (" + server.getFailureDomain() + ")")
+                .toList();
+        if (!mismatchedNames.isEmpty()) {
+            status.addAlerts(createAlert(
+                    AlertKind.FAILURE_DOMAIN_MISMATCH,
+                    "The failure.domain of these chunk servers does not fit the levels of the others, so they count for no zone: "
+                            + joinNames(mismatchedNames) + ".",
+                    "Give each a failure.domain with the same levels as the others, and restart it."));
         }
         if (!duplicateNames.isEmpty()) {
             status.addAlerts(createAlert(
@@ -255,6 +291,7 @@ public final class ServerMonitor {
                 .setCapacityBytes(usage.getCapacityBytes())
                 .setUsedBytes(usage.getUsedBytes())
                 .setAvailableBytes(usage.getAvailableBytes())
+                .setIsFull(server != null && !scope.directory().hasSpace(server))
                 .setReplicaCount(usage.getReplicaCount())
                 .addAllFailedDisks(usage.getFailedDisksList())
                 .addAllHungDisks(usage.getHungDisksList())

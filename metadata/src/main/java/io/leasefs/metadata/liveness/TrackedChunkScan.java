@@ -39,18 +39,20 @@ final class TrackedChunkScan {
 
     private boolean visitChunks(int chunkCount) {
         for (int count = 0; count < chunkCount && chunkIds.hasNext(); count++) {
-            dependentChunkCount += isDependent(chunkIds.next()) ? 1 : 0;
+            ChunkId chunkId = chunkIds.next();
+            boolean isInTable = scope.replicas().getReplicas(chunkId).sealedHolders().stream()
+                    .anyMatch(TrackedChunkScan::isStopping);
+            dependentChunkCount += !isInTable && isDependent(scope, chunkId) ? 1 : 0;
         }
         return chunkIds.hasNext();
     }
 
-    private boolean isDependent(ChunkId chunkId) {
+    /** Returns whether a server in maintenance holds the chunk, and no other responsive one does. */
+    static boolean isDependent(LeaderScope scope, ChunkId chunkId) {
         FileInode file = scope.state().getNamespace().findFile(chunkId.fileId());
         int chunkIndex = chunkId.chunkIndex();
         if (file == null
-                || (file.findOpenChunk(chunkIndex) == null && file.extents().isEmpty(chunkIndex))
-                || scope.replicas().getReplicas(chunkId).sealedHolders().stream()
-                        .anyMatch(TrackedChunkScan::isStopping)) {
+                || (file.findOpenChunk(chunkIndex) == null && file.extents().isEmpty(chunkIndex))) {
             return false;
         }
         List<ReportStream> holders = ChunkHolders.listHolders(scope.replicas(), file, chunkIndex);

@@ -96,12 +96,20 @@ public final class FileLocations {
                 && needsReplicas(chunkIndex);
     }
 
-    /** Returns whether the replicas of a {@linkplain #isFullyReplicated fully replicated} chunk share one domain. */
+    /** Returns whether the packed replicas of a chunk have at most one domain number other than 0. Slots beyond the array have 0. */
     public boolean isInOneDomain(int chunkIndex, int[] domainNumbersBySlot) {
         long word = getWord(chunkIndex);
-        int domainNumber = domainNumbersBySlot[unpackSlot(word, 0)];
-        return domainNumbersBySlot[unpackSlot(word, SLOT_BITS)] == domainNumber
-                && domainNumbersBySlot[unpackSlot(word, 2 * SLOT_BITS)] == domainNumber;
+        int firstNumber = 0;
+        for (int shift = 0; shift < PACKED_BITS; shift += SLOT_BITS) {
+            int slot = unpackSlot(word, shift);
+            int number = slot < domainNumbersBySlot.length ? domainNumbersBySlot[slot] : 0;
+            if (firstNumber == 0) {
+                firstNumber = number;
+            } else if (number != 0 && number != firstNumber) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Returns whether a sealed replica matches the log. Any version matches after {@link #discardExtents}. */

@@ -5,6 +5,7 @@ import static io.leasefs.metadata.alert.Alerts.describeTimeUntilFull;
 import static io.leasefs.metadata.alert.Alerts.joinNames;
 
 import io.leasefs.metadata.alert.AlertKind;
+import io.leasefs.metadata.repair.SpaceBudget;
 import io.leasefs.protocol.FailureDomain;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.Alert;
@@ -212,12 +213,12 @@ public final class Diagnosis {
                 .filter(server -> server.getState() == ChunkServerStatus.State.LIVE)
                 .filter(server -> server.getDecommission() == ChunkServerStatus.Decommission.IN_SERVICE)
                 .toList();
-        double availableShare = (double) liveServers.stream()
-                        .mapToLong(ChunkServerStatus::getAvailableBytes)
-                        .sum()
-                / liveServers.stream()
-                        .mapToLong(server -> server.getAvailableBytes() + server.getUsedBytes())
-                        .sum();
+        double availableShare = SpaceBudget.computeUsableBytes(liveServers.stream()
+                        .mapToDouble(ChunkServerStatus::getAvailableBytes)
+                        .toArray())
+                / SpaceBudget.computeUsableBytes(liveServers.stream()
+                        .mapToDouble(server -> server.getAvailableBytes() + server.getUsedBytes())
+                        .toArray());
         if (availableShare < MIN_AVAILABLE_SHARE) {
             addFinding(
                     AlertKind.SPACE_LOW,

@@ -5,6 +5,8 @@ import static io.leasefs.metadata.alert.Alerts.createAlert;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import io.leasefs.metadata.alert.AlertKind;
+import io.leasefs.metadata.placement.ZoneLevels;
+import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.protocol.FailureDomain;
 import io.leasefs.protocol.wire.Alert;
 import io.leasefs.protocol.wire.ClusterStatus;
@@ -18,8 +20,15 @@ final class MemberZones {
 
     /** A member that does not answer, or has no {@code failure.domain}, counts for no zone. */
     static Optional<Alert> findAlert(ClusterStatus leader, List<MetadataServerStatus> members) {
+        ZoneLevels levels = ZoneLevels.deriveLevels(leader.getStorage().getServersList().stream()
+                .map(server -> ChunkServerRecord.newBuilder()
+                        .setName(server.getName())
+                        .setFailureDomain(server.getFailureDomain())
+                        .build())
+                .toList());
         List<FailureDomain> racks = leader.getStorage().getServersList().stream()
                 .map(server -> FailureDomain.parse(server.getFailureDomain()))
+                .filter(rack -> !levels.mismatchedDomains().contains(rack))
                 .toList();
         FailureDomain root = FailureDomain.findCommonAncestor(racks);
         List<String> addresses = leader.getServer().getMemberAddressesList();
@@ -27,7 +36,7 @@ final class MemberZones {
         for (MetadataServerStatus member : members) {
             FailureDomain domain = FailureDomain.parse(member.getFailureDomain());
             if (addresses.contains(member.getAddress()) && !domain.contains(root)) {
-                zones.add(domain.getAncestor(root.getDepth() + 1));
+                zones.add(domain.getAncestor(levels.zoneDepth()));
             }
         }
         return zones.entrySet().stream()

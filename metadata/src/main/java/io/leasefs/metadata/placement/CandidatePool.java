@@ -31,6 +31,7 @@ final class CandidatePool<C extends PlacementCandidate> {
     private final List<C> candidates;
     private final List<List<C>> racks;
     private final List<List<C>> zones;
+    private final int zoneCount;
     private final int maxDiskCount;
 
     CandidatePool(List<C> candidates, Topology topology) {
@@ -40,11 +41,17 @@ final class CandidatePool<C extends PlacementCandidate> {
                 .max()
                 .orElse(1);
         racks = groupCandidates(PlacementCandidate::getFailureDomain);
-        zones = groupCandidates(candidate -> topology.getZone(candidate.getFailureDomain()));
+        zones = groupCandidates(candidate -> topology.getSpreadDomain(candidate.getFailureDomain()));
+        zoneCount = (int) racks.stream()
+                .map(rack -> rack.getFirst().getFailureDomain())
+                .filter(rack -> !topology.isMismatched(rack))
+                .map(topology::getZone)
+                .distinct()
+                .count();
     }
 
     int getZoneCount() {
-        return zones.size();
+        return zoneCount;
     }
 
     private List<List<C>> groupCandidates(Function<C, FailureDomain> domainFunction) {

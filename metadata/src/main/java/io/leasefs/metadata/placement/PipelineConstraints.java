@@ -22,10 +22,11 @@ final class PipelineConstraints {
     static final int PREFERENCE_PENALTIES = (1 << 4) - 1;
 
     /** Ranks a member of a replica set that cannot store a new replica. */
-    static final int ABSENT_PENALTY = 1 << 17;
+    static final int ABSENT_PENALTY = 1 << 18;
 
-    private static final int CUT_OFF_PENALTY = 1 << 16;
-    private static final int HUNG_PENALTY = 1 << 15;
+    private static final int CUT_OFF_PENALTY = 1 << 17;
+    private static final int HUNG_PENALTY = 1 << 16;
+    private static final int ONE_ZONE_WHILE_CONGESTED_PENALTY = 1 << 15;
     private static final int SUSPECT_PENALTY = 1 << 14;
     private static final int RACK_WITH_SILENT_SERVERS_PENALTY = 1 << 13;
     private static final int ZONE_WITH_SILENT_RACKS_PENALTY = 1 << 12;
@@ -43,6 +44,7 @@ final class PipelineConstraints {
     private static final int RACK_IN_LAST_PIPELINE_PENALTY = 1;
 
     private final Topology topology;
+    private final int oneZonePenalty;
     private final LongSet suspectIds;
     private final @Nullable FailureDomain omittedZone;
     private final Map<FailureDomain, Integer> penaltiesBySilentRack = new HashMap<>();
@@ -52,8 +54,10 @@ final class PipelineConstraints {
     private final LongList commonIds = new LongArrayList();
     private final List<FailureDomain> commonRacks = new ArrayList<>();
 
-    PipelineConstraints(AllocatePipeline request, Topology topology) {
+    /** @param isWriterCongested whether the writer's suspects do not justify a chunk in one zone */
+    PipelineConstraints(AllocatePipeline request, Topology topology, boolean isWriterCongested) {
         this.topology = topology;
+        oneZonePenalty = isWriterCongested ? ONE_ZONE_WHILE_CONGESTED_PENALTY : ONE_ZONE_PENALTY;
         suspectIds = new LongOpenHashSet(request.getSuspectStorageIdsList());
         omittedZone = request.getOmittedZone().isEmpty() ? null : FailureDomain.parse(request.getOmittedZone());
         for (long storageId : Set.copyOf(request.getSilentStorageIdsList())) {
@@ -96,9 +100,9 @@ final class PipelineConstraints {
             return CandidatePool.EXCLUDED;
         }
         FailureDomain rack = candidate.getFailureDomain();
-        boolean sharesZone = topology.requiresDistinctZones() && topology.countInZone(members, rack) > 0;
+        boolean sharesZone = topology.requiresDistinctZones() && !topology.addsZone(members, rack);
         return computeServerPenalty(candidate)
-                + (topology.completesOneZone(members, rack) ? ONE_ZONE_PENALTY : 0)
+                + (topology.completesOneZone(members, rack) ? oneZonePenalty : 0)
                 + (Topology.countInRack(members, rack) > 0 ? RACK_IN_PIPELINE_PENALTY : 0)
                 + (sharesZone ? ZONE_IN_PIPELINE_PENALTY : 0);
     }

@@ -68,6 +68,14 @@ public final class ReplicaPlacer<C extends PlacementCandidate> {
         return candidates.size() >= Protocols.REPLICA_COUNT;
     }
 
+    /** Returns whether a new pipeline need not be {@linkplain Topology#isConcentrated concentrated}. */
+    public boolean canSpreadPipeline() {
+        return canPlacePipeline()
+                && !topology.isConcentrated(candidates.stream()
+                        .filter(candidate -> !candidate.isHung() && !candidate.isCutOff())
+                        .toList());
+    }
+
     public boolean hasCandidateOtherThan(C server) {
         return candidates.stream().anyMatch(candidate -> !candidate.equals(server));
     }
@@ -83,11 +91,25 @@ public final class ReplicaPlacer<C extends PlacementCandidate> {
                         ignoresOmittedZone
                                 ? request.toBuilder().clearOmittedZone().build()
                                 : request,
-                        topology),
-                topology);
+                        topology,
+                        pool.getZoneCount()),
+                topology,
+                isWriterCongested(request));
         return setPlacer == null
                 ? placeOnAnyServers(request, constraints, wallClockMillis, random)
                 : placeOnSet(setPlacer, request, constraints, wallClockMillis, random);
+    }
+
+    /** A writer that finds running servers silent in every zone has learned nothing about any zone. */
+    private boolean isWriterCongested(AllocatePipeline request) {
+        return request.getSilentStorageIdsCount() > 1
+                && request.getSilentStorageIdsList().stream()
+                                .filter(candidatesById::containsKey)
+                                .map(storageId -> topology.getZone(topology.getDomain(storageId)))
+                                .filter(zone -> !topology.isMismatched(zone))
+                                .distinct()
+                                .count()
+                        >= Math.max(2, pool.getZoneCount());
     }
 
     /** Takes a set of a lightly loaded server, and substitutes for the members that the writer cannot use. */
@@ -163,7 +185,7 @@ public final class ReplicaPlacer<C extends PlacementCandidate> {
             Predicate<C> isSuspect,
             Predicate<C> isBusy,
             RandomGenerator random) {
-        int spreadPenalty = topology.computeSpreadPenalty(holders);
+        int spreadPenalty = topology.computeRequiredSpreadPenalty(holders);
         ToIntFunction<C> penaltyFunction = candidate -> {
             if (holders.contains(candidate)
                     || candidate.isHung()
@@ -172,7 +194,11 @@ public final class ReplicaPlacer<C extends PlacementCandidate> {
                 return CandidatePool.EXCLUDED;
             }
             return (isSuspect.test(candidate) || candidate.isCutOff() ? SUSPECT_TARGET_PENALTY : 0)
-                    + 2 * Math.max(0, topology.computeSpreadPenalty(addHolder(holders, candidate)) - spreadPenalty)
+                    + 2
+                            * Math.max(
+                                    0,
+                                    topology.computeRequiredSpreadPenalty(addHolder(holders, candidate))
+                                            - spreadPenalty)
                     + (isBusy.test(candidate) || candidate.isSlow() ? 1 : 0);
         };
         C anyTarget = pool.selectCandidate(random, penaltyFunction);
@@ -192,7 +218,8 @@ public final class ReplicaPlacer<C extends PlacementCandidate> {
     private boolean addsRedundancy(List<C> holders, C candidate) {
         FailureDomain domain = candidate.getFailureDomain();
         return holders.size() < Protocols.REPLICA_COUNT
-                || topology.countInZone(holders, domain) < holders.size()
+                || topology.countSpreadDomains(addHolder(holders, candidate))
+                        > Math.min(1, topology.countSpreadDomains(holders))
                 || (Topology.countInRack(holders, domain) == 0
                         && Topology.countInRack(holders, holders.getFirst().getFailureDomain()) == holders.size());
     }
@@ -213,6 +240,7 @@ public final class ReplicaPlacer<C extends PlacementCandidate> {
                                 holder -> topology.computeSpreadPenalty(listOtherHolders(holders, holder)))
                         .thenComparing(holder ->
                                 setPlacer != null && !setPlacer.containsSet(listOtherHolders(holders, holder)))
+                        .thenComparingInt(holder -> Topology.countSharedLevels(listOtherHolders(holders, holder)))
                         .thenComparing(holder -> !holder.equals(moveSource))
                         .thenComparingDouble(PlacementCandidate::getAvailableFraction))
                 .orElseThrow();

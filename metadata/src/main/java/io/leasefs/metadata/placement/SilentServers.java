@@ -14,14 +14,17 @@ import java.util.Comparator;
 final class SilentServers {
     private SilentServers() {}
 
-    /** Keeps all silent servers of the zone that has the most, and one of each other zone, which is too few to exclude it. */
-    static AllocatePipeline limitToOneZone(AllocatePipeline request, Topology topology) {
-        if (request.getSilentStorageIdsCount() == 0 || !topology.hasNestedDomains()) {
+    /** Unless two zones have none, keeps all silent servers of the zone that has the most, and one of each other zone, which is too few to exclude it. */
+    static AllocatePipeline limitToOneZone(AllocatePipeline request, Topology topology, int usableZoneCount) {
+        if (request.getSilentStorageIdsCount() == 0) {
             return request;
         }
         SetMultimap<FailureDomain, Long> idsByZone = LinkedHashMultimap.create();
         request.getSilentStorageIdsList()
                 .forEach(storageId -> idsByZone.put(topology.getZone(topology.getDomain(storageId)), storageId));
+        if (usableZoneCount - idsByZone.keySet().size() >= 2) {
+            return request;
+        }
         FailureDomain worstZone = Collections.max(
                 idsByZone.keySet(),
                 Comparator.comparingInt(zone -> idsByZone.get(zone).size()));

@@ -10,13 +10,15 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The failure domains of the registered chunk servers. Immutable.
  *
- * <p>A server's <i>rack</i> is its whole {@code failure.domain}. Its <i>zone</i> is the outermost level at which the
- * servers in service differ, so the zones of a cluster without nested domains are its racks.
+ * <p>A server's <i>rack</i> is its whole {@code failure.domain}. Its <i>zone</i> is given by the {@link ZoneLevels}, so the zones
+ * of a cluster without nested domains are its racks. Every judgement of a chunk's spread is made here.
  */
 public final class Topology {
     /** Three distinct zones are required only if that loads no server with more than this multiple of its share. */
@@ -31,6 +33,11 @@ public final class Topology {
     private final int expectedServerCount;
 
     private final int zoneDepth;
+    private final Set<FailureDomain> mismatchedDomains;
+
+    /** The level at which a chunk must span two domains. It is below that of the zones while only one is in service. */
+    private final int spreadDepth;
+
     private final boolean hasSeveralDomains;
     private final boolean hasNestedDomains;
     private final boolean requiresDistinctZones;
@@ -52,26 +59,43 @@ public final class Topology {
         members = servers.stream()
                 .filter(server -> server.getDecommissionId() == 0 && !server.getIsDead())
                 .toList();
-        List<FailureDomain> domains =
-                members.stream().map(server -> getDomain(server.getStorageId())).toList();
-        zoneDepth = FailureDomain.findCommonAncestor(domains).getDepth() + 1;
+        ZoneLevels levels = ZoneLevels.deriveLevels(servers);
+        zoneDepth = levels.zoneDepth();
+        mismatchedDomains = levels.mismatchedDomains();
+        List<FailureDomain> domains = new ArrayList<>();
         Map<FailureDomain, Long> weightsByZone = new HashMap<>();
-        members.forEach(server ->
-                weightsByZone.merge(getZone(getDomain(server.getStorageId())), (long) getDiskCount(server), Long::sum));
-        hasSeveralDomains = weightsByZone.size() > 1;
+        long totalWeight = 0;
+        for (ChunkServerRecord server : members) {
+            FailureDomain domain = getDomain(server.getStorageId());
+            totalWeight += getDiskCount(server);
+            if (!isMismatched(domain)) {
+                domains.add(domain);
+                weightsByZone.merge(getZone(domain), (long) getDiskCount(server), Long::sum);
+            }
+        }
+        spreadDepth = ZoneLevels.computeBranchDepth(domains);
+        hasSeveralDomains = domains.stream().distinct().count() > 1;
         hasNestedDomains = domains.stream().anyMatch(domain -> domain.getDepth() > zoneDepth);
-        requiresDistinctZones = hasNestedDomains && allowsDistinctZones(weightsByZone.values());
+        List<FailureDomain> expectedZones = expectedDomains.stream()
+                .filter(domain -> !isMismatched(domain))
+                .map(this::getZone)
+                .toList();
+        long zoneCount = expectedZones.stream().distinct().count();
+        boolean hasSharedZones = hasNestedDomains || zoneCount < expectedServerCount;
+        requiresDistinctZones = hasSharedZones
+                && weightsByZone.size() >= Protocols.REPLICA_COUNT
+                && allowsDistinctZones(weightsByZone.values(), (double) totalWeight);
         hasSetsInAllZones = requiresDistinctZones && weightsByZone.size() == Protocols.REPLICA_COUNT;
-        canOmitZone = hasNestedDomains
-                && expectedDomains.stream().map(this::getZone).distinct().count() >= Protocols.REPLICA_COUNT;
+        // With more one-level zones, consecutive pipelines share none, so the reserves outlast each of them.
+        canOmitZone = zoneCount >= Protocols.REPLICA_COUNT
+                && (hasNestedDomains || (zoneCount < expectedZones.size() && zoneCount < 2 * Protocols.REPLICA_COUNT));
     }
 
     /** With one replica per zone, the largest zone holds at most a third of all replicas, and the two largest two thirds. */
-    private static boolean allowsDistinctZones(Collection<Long> zoneWeights) {
+    private static boolean allowsDistinctZones(Collection<Long> zoneWeights, double totalWeight) {
         List<Long> weights =
                 zoneWeights.stream().sorted(Comparator.reverseOrder()).toList();
-        double totalWeight = weights.stream().mapToLong(Long::longValue).sum();
-        double remainingWeight = totalWeight;
+        double remainingWeight = weights.stream().mapToLong(Long::longValue).sum();
         for (int index = 0; index < Protocols.REPLICA_COUNT - 1 && index < weights.size(); index++) {
             remainingWeight -= weights.get(index);
             double remainingShare = (Protocols.REPLICA_COUNT - 1.0 - index) / Protocols.REPLICA_COUNT;
@@ -92,20 +116,23 @@ public final class Topology {
      * {@code setsPerServer}, each shares chunks with most others anyway.
      */
     public ReplicaSets.@Nullable Layout createSetLayout(int setsPerServer) {
+        List<ChunkServerRecord> matchedMembers = members.stream()
+                .filter(server -> !isMismatched(getDomain(server.getStorageId())))
+                .toList();
         if (setsPerServer == 0
                 || 4L * expectedServerCount < 5L * setsPerServer
-                || members.size() < Protocols.REPLICA_COUNT) {
+                || matchedMembers.size() < Protocols.REPLICA_COUNT) {
             return null;
         }
         Map<FailureDomain, Integer> rackNumbers = new HashMap<>();
         Map<FailureDomain, Integer> zoneNumbers = new HashMap<>();
         List<ReplicaSets.Member> setMembers = new ArrayList<>();
-        for (ChunkServerRecord server : members) {
+        for (ChunkServerRecord server : matchedMembers) {
             FailureDomain rack = getDomain(server.getStorageId());
             setMembers.add(new ReplicaSets.Member(
                     server.getStorageId(),
                     rackNumbers.computeIfAbsent(rack, _ -> setMembers.size()),
-                    zoneNumbers.computeIfAbsent(getZone(rack), _ -> setMembers.size()),
+                    zoneNumbers.computeIfAbsent(getSpreadDomain(rack), _ -> setMembers.size()),
                     getDiskCount(server)));
         }
         int maxPerZone = hasSeveralDomains ? Protocols.REPLICA_COUNT - 1 : Protocols.REPLICA_COUNT;
@@ -126,7 +153,17 @@ public final class Topology {
         return domain.getAncestor(zoneDepth);
     }
 
-    /** Returns whether the servers in service, silent ones included, are in more than one zone. */
+    /** Returns the ancestor of {@code domain} at the level at which a chunk must span two domains. */
+    public FailureDomain getSpreadDomain(FailureDomain domain) {
+        return domain.getAncestor(spreadDepth);
+    }
+
+    /** See {@link ZoneLevels#mismatchedDomains}. */
+    public boolean isMismatched(FailureDomain domain) {
+        return mismatchedDomains.contains(domain);
+    }
+
+    /** Returns whether the servers in service, silent ones included, are in more than one domain. */
     public boolean hasSeveralDomains() {
         return hasSeveralDomains;
     }
@@ -136,12 +173,12 @@ public final class Topology {
         return hasNestedDomains;
     }
 
-    /** Returns whether a pipeline can do without any one zone of racks and still span two, once dead servers return. */
+    /** Returns whether a pipeline can do without any one zone and still span two, once dead servers return. */
     public boolean canOmitZone() {
         return canOmitZone;
     }
 
-    /** Returns whether the zones contain racks, and are so many and so even that each replica gets its own. */
+    /** Returns whether the zones have several racks or servers, and are so many and so even that each replica gets its own. */
     boolean requiresDistinctZones() {
         return requiresDistinctZones;
     }
@@ -151,21 +188,59 @@ public final class Topology {
         return hasSetsInAllZones;
     }
 
-    /** Returns whether one zone has all of {@code servers}. */
+    /** Returns whether one zone may have all of {@code servers}, even if no other zone is in service. */
     public boolean isInOneZone(List<? extends PlacementCandidate> servers) {
-        return servers.isEmpty() || countInZone(servers, servers.getFirst().getFailureDomain()) == servers.size();
+        return countDomains(servers, PlacementCandidate::getFailureDomain, zoneDepth) <= 1;
     }
 
-    boolean isSameZone(FailureDomain first, FailureDomain second) {
-        return first.countSharedLevels(second) >= zoneDepth || first.equals(second);
+    /** Returns whether three or more {@code holders} can fail together, although the servers in service would allow otherwise. */
+    public boolean isConcentrated(List<? extends PlacementCandidate> holders) {
+        return isConcentrated(holders, PlacementCandidate::getFailureDomain);
     }
 
-    int countInZone(List<? extends PlacementCandidate> servers, FailureDomain domain) {
+    /** Like {@link #isConcentrated(List)}, for the logged members of an open chunk. */
+    public boolean isPipelineConcentrated(List<Long> storageIds) {
+        return isConcentrated(storageIds, this::getDomain);
+    }
+
+    private <T> boolean isConcentrated(List<T> holders, Function<? super T, FailureDomain> domainFunction) {
+        return hasSeveralDomains
+                && holders.size() >= Protocols.REPLICA_COUNT
+                && countDomains(holders, domainFunction, spreadDepth) <= 1;
+    }
+
+    /** Counts the distinct {@linkplain #getSpreadDomain spread domains} of {@code servers}. */
+    int countSpreadDomains(List<? extends PlacementCandidate> servers) {
+        return countDomains(servers, PlacementCandidate::getFailureDomain, spreadDepth);
+    }
+
+    /** Returns whether a replica in {@code domain} would be in a zone that certainly has none of {@code servers}. */
+    boolean addsZone(List<? extends PlacementCandidate> servers, FailureDomain domain) {
+        return addsDomain(servers, servers.size(), PlacementCandidate::getFailureDomain, domain, zoneDepth);
+    }
+
+    private <T> int countDomains(List<T> servers, Function<? super T, FailureDomain> domainFunction, int depth) {
         int count = 0;
-        for (PlacementCandidate server : servers) {
-            count += isSameZone(server.getFailureDomain(), domain) ? 1 : 0;
+        for (int index = 0; index < servers.size(); index++) {
+            count +=
+                    addsDomain(servers, index, domainFunction, domainFunction.apply(servers.get(index)), depth) ? 1 : 0;
         }
         return count;
+    }
+
+    private <T> boolean addsDomain(
+            List<T> servers,
+            int serverCount,
+            Function<? super T, FailureDomain> domainFunction,
+            FailureDomain domain,
+            int depth) {
+        for (int index = 0; index < serverCount; index++) {
+            FailureDomain other = domainFunction.apply(servers.get(index));
+            if (other.countSharedLevels(domain) >= depth || other.equals(domain)) {
+                return false;
+            }
+        }
+        return !isMismatched(domain);
     }
 
     static int countInRack(List<? extends PlacementCandidate> servers, FailureDomain domain) {
@@ -176,11 +251,12 @@ public final class Topology {
         return count;
     }
 
-    /** Returns whether a replica in {@code domain} would leave a chunk on {@code holders} with one zone of racks. */
-    boolean completesOneZone(List<? extends PlacementCandidate> holders, FailureDomain domain) {
-        return hasNestedDomains
-                && holders.size() >= Protocols.REPLICA_COUNT - 1
-                && countInZone(holders, domain) == holders.size();
+    /** Returns whether a replica in {@code domain} leaves a pipeline with {@code members} no way to span two domains. */
+    boolean completesOneZone(List<? extends PlacementCandidate> members, FailureDomain domain) {
+        int missingCount = 2 - countSpreadDomains(members) - (Protocols.REPLICA_COUNT - 1 - members.size());
+        return hasSeveralDomains
+                && missingCount > 0
+                && !addsDomain(members, members.size(), PlacementCandidate::getFailureDomain, domain, spreadDepth);
     }
 
     /**
@@ -189,13 +265,31 @@ public final class Topology {
      */
     int computeSpreadPenalty(List<? extends PlacementCandidate> holders) {
         int rackPairCount = 0;
-        int zonePairCount = 0;
         for (int index = 1; index < holders.size(); index++) {
-            FailureDomain domain = holders.get(index).getFailureDomain();
-            rackPairCount += countInRack(holders.subList(0, index), domain);
-            zonePairCount += requiresDistinctZones ? countInZone(holders.subList(0, index), domain) : 0;
+            rackPairCount +=
+                    countInRack(holders.subList(0, index), holders.get(index).getFailureDomain());
         }
-        boolean isConcentrated = holders.size() >= Protocols.REPLICA_COUNT && isInOneZone(holders);
-        return (isConcentrated ? 1 << 20 : 0) + (rackPairCount << 10) + zonePairCount;
+        return (isConcentrated(holders) ? 1 << 20 : 0) + (rackPairCount << 10) + countRedundantZones(holders);
+    }
+
+    /** Like {@link #computeSpreadPenalty}, without what a new replica need not avoid. */
+    int computeRequiredSpreadPenalty(List<? extends PlacementCandidate> holders) {
+        return computeSpreadPenalty(holders) - (requiresDistinctZones ? 0 : countRedundantZones(holders));
+    }
+
+    private int countRedundantZones(List<? extends PlacementCandidate> holders) {
+        return holders.size() - countDomains(holders, PlacementCandidate::getFailureDomain, zoneDepth);
+    }
+
+    /** Sums the shared levels of all pairs, which ranks the spread at the levels between zones and racks. */
+    static int countSharedLevels(List<? extends PlacementCandidate> holders) {
+        int count = 0;
+        for (int index = 1; index < holders.size(); index++) {
+            for (PlacementCandidate other : holders.subList(0, index)) {
+                count += other.getFailureDomain()
+                        .countSharedLevels(holders.get(index).getFailureDomain());
+            }
+        }
+        return count;
     }
 }

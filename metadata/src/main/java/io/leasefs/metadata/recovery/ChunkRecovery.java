@@ -256,7 +256,7 @@ final class ChunkRecovery {
                 .setPipelineId(pipelineId)
                 .build();
         copies.tryStartCopy(
-                CopyPriority.URGENT,
+                CopyPriority.RECOVERY,
                 new CopyRequest(command, sources, List.of(), listHolders(seal), excludedServers),
                 copyAttempts,
                 target -> {

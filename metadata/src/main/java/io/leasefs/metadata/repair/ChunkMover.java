@@ -3,6 +3,7 @@ package io.leasefs.metadata.repair;
 import static java.util.Objects.requireNonNull;
 
 import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.namespace.SealedExtents;
 import io.leasefs.metadata.repair.CopyRequest.Source;
 import io.leasefs.metadata.report.ChunkReplicas;
 import io.leasefs.metadata.report.LeaderScope;
@@ -119,7 +120,15 @@ public final class ChunkMover {
     }
 
     boolean canReceive(ServerState target, ChunkId chunkId) {
-        return isAvailable(target) && !deletes.isPending(target.getStorageId(), chunkId);
+        return isAvailable(target)
+                && copies.getBudget().allowsCopy(target, CopyPriority.BACKGROUND, getByteCount(chunkId))
+                && !deletes.isPending(target.getStorageId(), chunkId);
+    }
+
+    private long getByteCount(ChunkId chunkId) {
+        SealedExtents extents = requireNonNull(scope.state().getNamespace().findFile(chunkId.fileId()))
+                .extents();
+        return extents.getEndOffset(chunkId.chunkIndex()) - extents.getStartOffset(chunkId.chunkIndex());
     }
 
     boolean isThrottled(ServerState server) {

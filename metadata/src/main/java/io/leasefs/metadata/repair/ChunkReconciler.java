@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.placement.Topology;
 import io.leasefs.metadata.report.ChunkReplicas;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ReportStream;
@@ -18,6 +19,7 @@ import io.leasefs.protocol.wire.SealReplica;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /**
  * Compares one chunk's reported replicas with the committed log and sends the commands that reduce the difference.
@@ -239,6 +241,13 @@ final class ChunkReconciler {
                     .selectSurplusHolder(confirmedHolders, rebalancer.findMoveSource(chunkId));
             confirmedHolders.remove(surplusHolder);
             excessHolders.add(surplusHolder.getStream());
+        }
+        Topology topology = scope.directory().getTopology();
+        if (topology.isConcentrated(confirmedHolders)) {
+            // A decommissioned server keeps the only replica in a second zone until another server there has one.
+            excessHolders.removeIf(holder -> chunk.drainingHolders.contains(holder)
+                    && !topology.isConcentrated(Stream.concat(confirmedHolders.stream(), Stream.of(holder.getServer()))
+                            .toList()));
         }
         // Unsealed replicas are deleted too: a server with a full disk cannot store the seal, and the leader would
         // repeat the seal command forever.

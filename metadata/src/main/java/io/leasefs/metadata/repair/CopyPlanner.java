@@ -3,7 +3,6 @@ package io.leasefs.metadata.repair;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.leasefs.metadata.namespace.FileInode;
-import io.leasefs.metadata.placement.Topology;
 import io.leasefs.metadata.repair.CopyRequest.Source;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ReportStream;
@@ -49,6 +48,9 @@ final class CopyPlanner {
 
     /** Queues the chunk by its number of replicas, and tries to copy it if {@code mayCopy}. Needs a complete view. */
     void updateQueue(ChunkId chunkId, SealedChunkState chunk, boolean mayCopy) {
+        if (queueLastReachableReplica(chunkId, chunk, mayCopy)) {
+            return;
+        }
         boolean needsOtherDomain = needsOtherDomain(chunk.currentHolders);
         if (chunk.currentHolders.size() == chunk.requiredCount
                 && chunk.drainingHolders.isEmpty()
@@ -102,6 +104,37 @@ final class CopyPlanner {
     }
 
     /**
+     * Returns whether absent servers leave the chunk one reachable replica, and treats that as its last one if so. A maintenance
+     * alone does not count, because it would copy a large part of the cluster each time.
+     */
+    private boolean queueLastReachableReplica(ChunkId chunkId, SealedChunkState chunk, boolean mayCopy) {
+        List<ReportStream> holders = listAllHolders(chunk);
+        if (chunk.requiredCount == 0
+                || holders.stream().noneMatch(holder -> holder.getServer().isAbsent())) {
+            return false;
+        }
+        holders.removeIf(holder -> holder.getServer().isUnreachable());
+        if (holders.size() != 1) {
+            return false;
+        }
+        RepairQueue.Entry entry = queue.putChunk(chunkId, 1, scope.getNanos());
+        if (mayCopy
+                && entry != null
+                && scope.getNanos() >= entry.graceEndNanos
+                && entry.copyAttempts.isReady(scope.getNanos())) {
+            startCopy(CopyPriority.URGENT, chunkId, chunk, holders, entry.copyAttempts);
+        }
+        return true;
+    }
+
+    private static List<ReportStream> listAllHolders(SealedChunkState chunk) {
+        List<ReportStream> holders = new ArrayList<>(chunk.currentHolders);
+        chunk.expectedReplicas.forEach(replica -> holders.add(replica.stream()));
+        holders.addAll(chunk.drainingHolders);
+        return holders;
+    }
+
+    /**
      * Tries to copy a sealed chunk whose holders are all silent or lost but one.
      *
      * @param hasLostReplica false if a missing replica may only be unreported
@@ -117,9 +150,7 @@ final class CopyPlanner {
                 file,
                 chunkId.chunkIndex(),
                 scope.replicas().getReplicas(chunkId));
-        List<ReportStream> holders = new ArrayList<>(chunk.currentHolders);
-        chunk.expectedReplicas.forEach(replica -> holders.add(replica.stream()));
-        holders.addAll(chunk.drainingHolders);
+        List<ReportStream> holders = listAllHolders(chunk);
         boolean hasSilentHolder = holders.removeIf(holder -> !holder.isResponsive());
         if (!(hasSilentHolder || hasLostReplica)
                 || holders.size() != 1
@@ -137,10 +168,7 @@ final class CopyPlanner {
      * then deletes one of the first three.
      */
     private boolean needsOtherDomain(List<ReportStream> holders) {
-        Topology topology = scope.directory().getTopology();
-        return holders.size() >= Protocols.REPLICA_COUNT
-                && topology.hasSeveralDomains()
-                && topology.isInOneZone(Lists.transform(holders, ReportStream::getServer));
+        return scope.directory().getTopology().isConcentrated(Lists.transform(holders, ReportStream::getServer));
     }
 
     /** Keeps three replicas of the prefix of a chunk whose other bytes no responsive server holds. */

@@ -58,6 +58,7 @@ public final class CopyScheduler {
     /** Until when each reason counts for which a copy that adds redundancy has not started. */
     private final Map<Wait, Long> expiryNanosByWait = new EnumMap<>(Wait.class);
 
+    private long urgentWaitExpiryNanos = Long.MIN_VALUE;
     private long nextWindowUpdateNanos;
     private long issuedCount;
     private long copiedBytes;
@@ -88,6 +89,11 @@ public final class CopyScheduler {
                 .map(Map.Entry::getKey)
                 .findFirst()
                 .orElse(Wait.NONE);
+    }
+
+    /** Returns whether the copy of a last replica has recently not started for lack of space. */
+    public boolean isUrgentCopyWaiting() {
+        return scope.getNanos() < urgentWaitExpiryNanos;
     }
 
     void recordWait(Wait wait) {
@@ -132,9 +138,8 @@ public final class CopyScheduler {
             return;
         }
         boolean isFenced = request.command().getPipelineId() != PipelineIds.SEALED_COPY;
-        int slotsPerDisk = isFenced
-                ? FENCED_SLOTS_PER_DISK
-                : priority == CopyPriority.URGENT ? URGENT_SLOTS_PER_DISK : SLOTS_PER_DISK;
+        int slotsPerDisk =
+                isFenced ? FENCED_SLOTS_PER_DISK : priority.isUrgent() ? URGENT_SLOTS_PER_DISK : SLOTS_PER_DISK;
         if (!isFenced && request.sources().size() > 1 && !window.tryAdmitCopy(copiesById.size())) {
             return;
         }
@@ -173,6 +178,9 @@ public final class CopyScheduler {
                     .anyMatch(server ->
                             !scope.directory().hasSpace(server) || !budget.allowsCopy(server, priority, byteCount));
             recordWait(hasFullCandidate ? Wait.SPACE : Wait.SERVERS);
+            if (hasFullCandidate && priority == CopyPriority.URGENT) {
+                urgentWaitExpiryNanos = scope.getNanos() + WAIT_EXPIRY_NANOS;
+            }
         }
         return target;
     }
@@ -200,7 +208,7 @@ public final class CopyScheduler {
         // The id is random because a connection can deliver the result of an earlier term's copy.
         CopyReplica.Builder command = request.command().toBuilder()
                 .setCopyId(scope.loop().getRandom().nextLong())
-                .setIsUrgent(priority == CopyPriority.URGENT);
+                .setIsUrgent(priority.isUrgent());
         for (Source source : Iterables.concat(sources, request.fallbackSources())) {
             command.addSources(CopySource.newBuilder()
                     .setEndpoint(source.server().getReadEndpoint())
@@ -318,7 +326,7 @@ public final class CopyScheduler {
     }
 
     private boolean isPaused(CopyPriority priority) {
-        return priority != CopyPriority.URGENT && getControl().getIsPaused();
+        return !priority.isUrgent() && getControl().getIsPaused();
     }
 
     private boolean isBusy(ServerState server, int slotsPerDisk) {

@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 
 /**
  * Delays the response to a committed close while a chunk of that writer has only one responsive replica, and has the
- * chunk copied at once. Ordinary repair would wait until the silent servers are declared dead, and an application
+ * chunk copied at once. Ordinary repair first waits some seconds for the silent servers, and an application
  * discards its own copy of the data when the close returns.
  *
  * <p>The file is closed and its bytes were durable on three servers, so the delay is bounded and never an error.

@@ -7,13 +7,16 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.function.ToDoubleFunction;
 
 /**
  * Keeps copies out of the <em>headroom</em>, which is the free space that live feeds need until deletions return some.
  *
- * <p>Invariant: a copy that is not urgent leaves its target's share of the headroom, and the whole headroom among the space
+ * <p>Invariant: a copy leaves what its {@link CopyPriority} demands of its target's share of the headroom, and likewise among the space
  * that new chunks can use. The first rule alone would let repair take whatever a deletion frees above a server's share, while
  * the feeds drain the servers that are below theirs.
  */
@@ -42,12 +45,11 @@ public final class SpaceBudget {
     private final LeaderScope scope;
     private final Long2LongOpenHashMap reservedBytesByStorageId = new Long2LongOpenHashMap();
     private final Queue<Release> releases = new ArrayDeque<>();
+    private final Map<CopyPriority, Double> headroomBytesByPriority = new EnumMap<>(CopyPriority.class);
     private long measurementNanos;
     private double ingestBytesPerSecond;
     private double ingestFraction;
     private double usableBytes;
-    private double repairHeadroomBytes;
-    private double backgroundHeadroomBytes;
 
     SpaceBudget(LeaderScope scope) {
         this.scope = scope;
@@ -97,13 +99,10 @@ public final class SpaceBudget {
         measurementNanos = nowNanos;
         ingestFraction =
                 Math.min(MAX_INGEST_FRACTION, ingestBytesPerSecond * INGEST_PERIOD.toSeconds() / capacityBytes);
-        usableBytes = computeUsableBytes(
-                servers.stream().mapToDouble(this::getAvailableBytes).toArray());
-        repairHeadroomBytes = 0;
-        backgroundHeadroomBytes = 0;
-        for (ServerState server : servers) {
-            repairHeadroomBytes += computeHeadroomBytes(server, CopyPriority.REPAIR);
-            backgroundHeadroomBytes += computeHeadroomBytes(server, CopyPriority.BACKGROUND);
+        usableBytes = computeUsableBytes(servers, this::getAvailableBytes);
+        for (CopyPriority priority : CopyPriority.values()) {
+            headroomBytesByPriority.put(
+                    priority, computeUsableBytes(servers, server -> computeHeadroomBytes(server, priority)));
         }
     }
 
@@ -112,34 +111,57 @@ public final class SpaceBudget {
         return usableBytes;
     }
 
-    /** Returns the headroom of all usable servers. */
+    /** Returns the raw space that an eviction of the trash can add to {@link #getUsableBytes}. */
+    public double getEvictableBytes() {
+        return scope.state().getMaintenance().getIsExpirySuspended()
+                ? 0
+                : (double) scope.state().getNamespace().getTrash().getBytes().getTotalWeight()
+                        * Protocols.REPLICA_COUNT;
+    }
+
+    /**
+     * Returns whether new chunks on {@code servers} alone can fill the part of their headroom that only the feeds may use, and at least
+     * one chunk.
+     */
+    public boolean hasSpaceForFeeds(List<ServerState> servers) {
+        double bytes = computeUsableBytes(servers, this::getAvailableBytes);
+        return bytes > 0
+                && bytes >= computeUsableBytes(servers, server -> computeHeadroomBytes(server, CopyPriority.URGENT));
+    }
+
+    private static double computeUsableBytes(List<ServerState> servers, ToDoubleFunction<ServerState> bytesFunction) {
+        return computeUsableBytes(servers.stream().mapToDouble(bytesFunction).toArray());
+    }
+
+    /** Returns the headroom of all usable servers, as far as new chunks can fill it. */
     public double getHeadroomBytes() {
-        return repairHeadroomBytes;
+        return headroomBytesByPriority.getOrDefault(CopyPriority.REPAIR, 0.0);
     }
 
     /** Returns the free space that a copy with {@code priority} must leave on {@code server}. */
     public double computeHeadroomBytes(ServerState server, CopyPriority priority) {
-        if (priority == CopyPriority.URGENT) {
-            return 0;
-        }
         double capacityBytes = (double) server.getUsage().getCapacityBytes();
         double minBytes =
                 computeMinHeadroomBytes(1, capacityBytes, scope.directory().getChunkSizeBytes());
-        return priority == CopyPriority.BACKGROUND
-                ? Math.max(2 * minBytes, capacityBytes * ingestFraction)
-                : Math.max(Math.min(minBytes, capacityBytes * MAX_HEADROOM_FRACTION), capacityBytes * ingestFraction);
+        double headroomBytes =
+                Math.max(Math.min(minBytes, capacityBytes * MAX_HEADROOM_FRACTION), capacityBytes * ingestFraction);
+        return switch (priority) {
+            case RECOVERY -> 0;
+            case URGENT -> headroomBytes / 2;
+            case SALVAGE, REPAIR -> headroomBytes;
+            case BACKGROUND -> Math.max(2 * minBytes, headroomBytes);
+        };
     }
 
     boolean allowsCopy(ServerState target, CopyPriority priority, long byteCount) {
-        if (priority == CopyPriority.URGENT) {
+        if (priority == CopyPriority.RECOVERY) {
             return true;
         }
         double remainingBytes = getAvailableBytes(target) - (double) byteCount;
         // A server with more than a third of the usable space has bytes that no new chunk can reach.
         return remainingBytes >= computeHeadroomBytes(target, priority)
                 && (remainingBytes >= usableBytes / Protocols.REPLICA_COUNT
-                        || usableBytes - (double) byteCount
-                                >= (priority == CopyPriority.REPAIR ? repairHeadroomBytes : backgroundHeadroomBytes));
+                        || usableBytes - (double) byteCount >= headroomBytesByPriority.getOrDefault(priority, 0.0));
     }
 
     /** Counts the bytes of a copy until its target's heartbeat includes them. */
@@ -154,7 +176,9 @@ public final class SpaceBudget {
     }
 
     private double getAvailableBytes(ServerState server) {
-        return (double) Math.max(
-                0, server.getUsage().getAvailableBytes() - reservedBytesByStorageId.get(server.getStorageId()));
+        return scope.directory().hasSpace(server)
+                ? (double) Math.max(
+                        0, server.getUsage().getAvailableBytes() - reservedBytesByStorageId.get(server.getStorageId()))
+                : 0;
     }
 }

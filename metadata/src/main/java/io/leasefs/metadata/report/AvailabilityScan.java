@@ -16,9 +16,7 @@ import java.util.function.Predicate;
 public final class AvailabilityScan {
     private final EventLoop loop;
     private final Executor workerPool;
-    private final ServerDirectory directory;
     private final LocationTable locations;
-    private final Predicate<ServerState> isStopping;
     private final BitSet stoppingSlots;
     private final BitSet remainingSlots;
     private final IntArrayList chunkSlots = new IntArrayList();
@@ -34,11 +32,13 @@ public final class AvailabilityScan {
             Predicate<ServerState> isStopping) {
         this.loop = loop;
         this.workerPool = workerPool;
-        this.directory = directory;
         this.locations = locations;
-        this.isStopping = isStopping;
         stoppingSlots = directory.slots.selectSlots(isStopping);
-        remainingSlots = selectRemainingSlots();
+        // The slot of an earlier stream has replicas that its server may have lost since.
+        remainingSlots = new BitSet();
+        directory.getServers().stream()
+                .filter(server -> server.isResponsive() && server.isMember() && !isStopping.test(server))
+                .forEach(server -> remainingSlots.set(server.getStream().slot));
         scanShard(0);
     }
 
@@ -51,20 +51,8 @@ public final class AvailabilityScan {
         return dependentChunkCount;
     }
 
-    /** Returns whether a server on which the result relies has become silent or has restarted. */
-    public boolean isOutdated() {
-        var lostSlots = (BitSet) remainingSlots.clone();
-        lostSlots.andNot(selectRemainingSlots());
-        return !lostSlots.isEmpty();
-    }
-
     public void cancelScan() {
         isCancelled = true;
-    }
-
-    private BitSet selectRemainingSlots() {
-        return directory.slots.selectSlots(
-                server -> server.isResponsive() && server.isMember() && !isStopping.test(server));
     }
 
     private void scanShard(int shardIndex) {

@@ -122,6 +122,7 @@ public final class CommandSender {
                 + command.getDeletesCount()
                 + command.getCopiesCount()
                 + command.getScansCount()
+                + command.getEndedPipelineIdsCount()
                 + command.getVerificationsCount();
     }
 }

@@ -40,7 +40,7 @@ public final class LocationSweeper {
         void onSweepStart();
 
         /**
-         * Reports a sealed chunk with more or fewer sealed replicas on members than it needs, or one to move.
+         * Reports a sealed chunk with more or fewer sealed replicas on members than it needs, one to move, or one with a single reachable replica.
          *
          * @param missingCount how many such replicas it lacks, which is negative for a surplus
          */
@@ -146,11 +146,13 @@ public final class LocationSweeper {
         private final IntPredicate isSlotRetired = retiredSlotSet::get;
         private final BitSet nonMemberSlots = slots.selectSlots(server -> !server.isMember());
         private final BitSet decommissionedSlots = slots.selectSlots(ServerState::isDecommissioned);
-        private final BitSet servingSlots = slots.selectSlots(ServerState::isInService);
+        private final BitSet servingSlots = slots.selectSlots(server -> server.isInService() && !server.isAbsent());
+        private final BitSet absentSlots = slots.selectSlots(ServerState::isAbsent);
+        private final BitSet reachableSlots = slots.selectSlots(server -> server.isMember() && !server.isUnreachable());
         private final boolean collectsFindings = listener != null;
         private final boolean checksDomains =
                 collectsFindings && directory.getTopology().hasSeveralDomains();
-        private final int[] domainNumbers = slots.numberZones(directory.getTopology());
+        private final int[] domainNumbers = directory.getZoneNumbers();
         private final IntArrayList chunkSlots = new IntArrayList();
         /** The retired slots of servers that have restarted or reconnected with a disk offline. */
         private final Int2ObjectMap<ServerState> offlineServersBySlot = new Int2ObjectOpenHashMap<>();
@@ -187,11 +189,6 @@ public final class LocationSweeper {
             return findings;
         }
 
-        /** A slot may have been allocated after the start of the sweep. */
-        private int getDomainNumber(int slot) {
-            return slot < domainNumbers.length ? domainNumbers[slot] : SlotTable.NO_SLOT;
-        }
-
         private void findOfflineReplicas(ChunkId chunkId, FileLocations file, Findings findings) {
             file.readSlots(chunkId.chunkIndex(), chunkSlots);
             chunkSlots.forEach(slot -> {
@@ -218,12 +215,19 @@ public final class LocationSweeper {
                     continue;
                 }
                 int replicaCount = 0;
+                int reachableCount = 0;
+                boolean hasAbsentHolder = false;
                 boolean mustMove = false;
-                boolean isInOneDomain = checksDomains && !chunkSlots.isEmpty();
+                boolean isInOneDomain =
+                        checksDomains && !chunkSlots.isEmpty() && file.isInOneDomain(chunkIndex, domainNumbers);
                 for (int index = 0; index < chunkSlots.size(); index++) {
                     replicaCount += nonMemberSlots.get(chunkSlots.getInt(index)) ? 0 : 1;
-                    isInOneDomain &= getDomainNumber(chunkSlots.getInt(index)) == getDomainNumber(chunkSlots.getInt(0));
+                    reachableCount += reachableSlots.get(chunkSlots.getInt(index)) ? 1 : 0;
+                    hasAbsentHolder |= absentSlots.get(chunkSlots.getInt(index));
                     mustMove |= decommissionedSlots.get(chunkSlots.getInt(index));
+                }
+                if (hasAbsentHolder && reachableCount == 1) {
+                    replicaCount = 1;
                 }
                 int expectedCount = file.needsReplicas(chunkIndex) ? Protocols.REPLICA_COUNT : 0;
                 if (replicaCount != expectedCount || mustMove || isInOneDomain) {

@@ -165,13 +165,18 @@ public final class ReplicaIndex {
         return locations.getVersion(chunkId);
     }
 
-    /** Returns the indexes of the file's nonempty chunks that have exactly three sealed replicas, all on responsive members. */
+    /** Returns the indexes of the file's nonempty chunks that have exactly three sealed replicas, all on responsive members that are not decommissioned, and in two zones if there are several. */
     public BitSet findHealthyChunks(long fileId) {
         var chunkIndexes = new BitSet();
-        BitSet responsiveSlots = directory.getResponsiveMemberSlots();
+        BitSet servingSlots = directory.getServingSlots();
+        int[] zoneNumbers = directory.getZoneNumbers();
+        boolean checksZones = directory.getTopology().hasSeveralDomains();
         locations.visitFile(fileId, file -> {
             for (int chunkIndex = 0; chunkIndex < file.getChunkLimit(); chunkIndex++) {
-                chunkIndexes.set(chunkIndex, file.isFullyReplicated(chunkIndex, responsiveSlots));
+                chunkIndexes.set(
+                        chunkIndex,
+                        file.isFullyReplicated(chunkIndex, servingSlots)
+                                && !(checksZones && file.isInOneDomain(chunkIndex, zoneNumbers)));
             }
         });
         return chunkIndexes;

@@ -33,7 +33,8 @@ public final class ServerDirectory {
     /** Null after a change of any server's eligibility. */
     private @Nullable ReplicaPlacer<ServerState> placer;
 
-    private @Nullable BitSet responsiveMemberSlots;
+    private @Nullable BitSet servingSlots;
+    private int @Nullable [] zoneNumbers;
     private @Nullable Topology topology;
     private @Nullable ReplicaSets replicaSets;
     private Set<Long> suspendedStorageIds = Set.of();
@@ -120,16 +121,27 @@ public final class ServerDirectory {
         placer = null;
     }
 
-    BitSet getResponsiveMemberSlots() {
-        if (responsiveMemberSlots == null) {
-            responsiveMemberSlots = slots.selectSlots(server -> server.isResponsive && server.isMember());
+    /** Returns the slots of the responsive members that are not decommissioned. */
+    BitSet getServingSlots() {
+        if (servingSlots == null) {
+            servingSlots =
+                    slots.selectSlots(server -> server.isResponsive && server.isMember() && !server.isDecommissioned());
         }
-        return responsiveMemberSlots;
+        return servingSlots;
+    }
+
+    /** See {@link SlotTable#numberZones}. The caller must not change the array. */
+    int[] getZoneNumbers() {
+        if (zoneNumbers == null) {
+            zoneNumbers = slots.numberZones(getTopology());
+        }
+        return zoneNumbers;
     }
 
     private void invalidateCaches() {
         placer = null;
-        responsiveMemberSlots = null;
+        servingSlots = null;
+        zoneNumbers = null;
     }
 
     /** Takes over the log's current record of a server. */
@@ -220,7 +232,7 @@ public final class ServerDirectory {
                 slots.retireSlot(stream.slot);
             }
             retiredStreams.clear();
-            responsiveMemberSlots = null;
+            servingSlots = null;
             if (server.streams.isEmpty()) {
                 iterator.remove();
                 offlineDisks.removeServer(server);

@@ -29,6 +29,7 @@ public final class ServerState implements PlacementCandidate {
     boolean isCutOff;
     boolean isResponsive;
     private boolean isUnstable;
+    private boolean isAbsent;
 
     /** Whether a full report has shown the server with all its disks. */
     boolean hasReportedAllDisks;
@@ -89,6 +90,20 @@ public final class ServerState implements PlacementCandidate {
 
     public void setUnstable(boolean newIsUnstable) {
         isUnstable = newIsUnstable;
+    }
+
+    /** Returns whether the server has been silent for longer than a restart takes, and is not in maintenance. */
+    public boolean isAbsent() {
+        return isAbsent && !isResponsive;
+    }
+
+    public void setAbsent(boolean newIsAbsent) {
+        isAbsent = newIsAbsent;
+    }
+
+    /** Returns whether the server {@link #isAbsent}, or is stopped for a maintenance. */
+    public boolean isUnreachable() {
+        return isAbsent() || (isInMaintenance() && !isResponsive);
     }
 
     /** Returns at least 1. */

@@ -81,14 +81,14 @@ public final class SlotTable {
         return slots;
     }
 
-    /** Returns a number for each slot in use, which is equal for the servers of one zone. */
+    /** Returns a number for each slot in use, which is equal for the servers of one zone, and 0 for a server in no zone. */
     int[] numberZones(Topology topology) {
         var numbersByDomain = new HashMap<FailureDomain, Integer>();
         var domainNumbers = new int[streamsBySlot.size()];
         for (ReportStream stream : streamsBySlot) {
-            if (stream != null) {
+            if (stream != null && !topology.isMismatched(stream.getServer().getFailureDomain())) {
                 domainNumbers[stream.slot] = numbersByDomain.computeIfAbsent(
-                        topology.getZone(stream.getServer().getFailureDomain()), _ -> stream.slot);
+                        topology.getSpreadDomain(stream.getServer().getFailureDomain()), _ -> stream.slot);
             }
         }
         return domainNumbers;

@@ -93,9 +93,9 @@ final class SalvageCopy {
      */
     State advanceCopies(FileInode file, LostLease lease, Consumer<ChunkScan.Source> onFailure) {
         boolean isLossAccepted = file.getSalvage().hasAcceptedLength();
-        // A recorder may wait for the close of its own file. Other files take only the space that live feeds can spare.
+        // A recorder may wait for the close of its own file. Other files cause no purge of the trash.
         CopyPriority priority =
-                file.getSalvage().hasSource() && !isLossAccepted ? CopyPriority.BACKGROUND : CopyPriority.URGENT;
+                file.getSalvage().hasSource() && !isLossAccepted ? CopyPriority.BACKGROUND : CopyPriority.SALVAGE;
         State state = State.FINISHED;
         int copiedChunkCount = 0;
         for (Chunk chunk : chunks) {

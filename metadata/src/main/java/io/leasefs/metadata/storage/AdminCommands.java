@@ -7,6 +7,7 @@ import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.IdAllocator;
 import io.leasefs.metadata.recovery.RecoveryManager;
 import io.leasefs.metadata.recovery.StuckFiles;
+import io.leasefs.metadata.repair.SpaceBudget;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ServerState;
 import io.leasefs.metadata.restore.MetadataLossGuard;
@@ -48,6 +49,7 @@ public final class AdminCommands {
     private final BooleanSupplier isViewComplete;
     private final MetadataLossGuard lossGuard;
     private final DomainMaintenance maintenance;
+    private final SpaceBudget budget;
 
     AdminCommands(
             LeaderScope scope,
@@ -56,7 +58,9 @@ public final class AdminCommands {
             UnknownReplicas unknownReplicas,
             BooleanSupplier isViewComplete,
             MetadataLossGuard lossGuard,
-            DomainMaintenance maintenance) {
+            DomainMaintenance maintenance,
+            SpaceBudget budget) {
+        this.budget = budget;
         this.maintenance = maintenance;
         this.salvage = salvage;
         this.unknownReplicas = unknownReplicas;
@@ -234,12 +238,14 @@ public final class AdminCommands {
                 });
     }
 
-    /** Refuses to take away a server that writers need. The log's own check cannot know of silent servers and offline disks. */
+    /** Refuses to take away a server that writers need. The log's own check cannot know of silent servers, offline disks and space. */
     private void checkUsableServers(String action, Predicate<ServerState> isLeaving) throws LeaseFsException {
         List<ServerState> usableServers = scope.directory().getServers().stream()
                 .filter(ServerState::isUsable)
                 .toList();
-        long remainingCount = usableServers.stream().filter(isLeaving.negate()).count();
+        List<ServerState> remainingServers =
+                usableServers.stream().filter(isLeaving.negate()).toList();
+        int remainingCount = remainingServers.size();
         if (remainingCount < usableServers.size() && remainingCount < Protocols.REPLICA_COUNT) {
             throw LeaseFsException.create(
                     ErrorCode.NOT_ENOUGH_SERVERS,
@@ -247,6 +253,18 @@ public final class AdminCommands {
                     action,
                     remainingCount,
                     Protocols.REPLICA_COUNT);
+        }
+        long writableCount =
+                remainingServers.stream().filter(scope.directory()::hasSpace).count();
+        if ((budget.hasSpaceForFeeds(usableServers) && !budget.hasSpaceForFeeds(remainingServers))
+                || (writableCount < Protocols.REPLICA_COUNT
+                        && scope.directory().getPlacer().canPlacePipeline())) {
+            throw LeaseFsException.create(
+                    ErrorCode.NO_SPACE,
+                    "%s would leave the live feeds without space: a chunk needs %d chunk servers, and too few of the remaining %d have half of their headroom free. Add servers, delete files, or empty the trash",
+                    action,
+                    Protocols.REPLICA_COUNT,
+                    remainingCount);
         }
     }
 

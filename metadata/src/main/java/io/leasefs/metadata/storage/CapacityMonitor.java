@@ -7,7 +7,6 @@ import io.leasefs.metadata.alert.AlertKind;
 import io.leasefs.metadata.alert.Alerts;
 import io.leasefs.metadata.repair.CopyPriority;
 import io.leasefs.metadata.repair.CopyScheduler;
-import io.leasefs.metadata.repair.SpaceBudget;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ServerState;
 import io.leasefs.protocol.FailureDomain;
@@ -93,18 +92,24 @@ final class CapacityMonitor {
     void describeCapacity(ClusterStatus.Builder status) {
         List<ServerState> servers = listUsableServers();
         StorageStatus.Builder storage = status.getStorageBuilder();
-        double usableBytes = SpaceBudget.computeUsableBytes(servers.stream()
-                .mapToDouble(server -> (double) server.getUsage().getAvailableBytes())
-                .toArray());
-        history.estimateSeconds(usableBytes + getTrashBytes()).ifPresent(storage::setSecondsUntilFull);
+        history.estimateSeconds(copies.getBudget().getUsableBytes() + getTrashBytes())
+                .ifPresent(storage::setSecondsUntilFull);
         if (storage.getRepair().getWait() == RepairStatus.Wait.SPACE) {
             status.addAlerts(createAlert(
                     AlertKind.REPAIR_WAITS_FOR_SPACE,
-                    "Repair waits for space, because it leaves %s free for live feeds. Only a chunk with one replica may use that.%s"
+                    "Repair waits for space, because it leaves %s free for live feeds. Chunks with one replica may use half of that.%s"
                             .formatted(
                                     ByteCounts.formatRounded(storage.getRepair().getHeadroomBytes()),
                                     Alerts.describeTimeUntilFull(storage)),
                     "Restore the dead chunk servers, add servers, shorten retention periods, or delete files."));
+        }
+        if (copies.isUrgentCopyWaiting()) {
+            status.addAlerts(createAlert(
+                    AlertKind.LAST_REPLICAS_WAIT_FOR_SPACE,
+                    "Chunks with one replica are not copied, because that would leave the live feeds less than %s, which is half of their headroom."
+                            .formatted(
+                                    ByteCounts.formatRounded(storage.getRepair().getHeadroomBytes() / 2)),
+                    "Restore the absent chunk servers, add servers, or delete files."));
         }
         List<String> shortages = listDomainShortages(servers);
         if (!shortages.isEmpty()) {
@@ -113,7 +118,7 @@ final class CapacityMonitor {
                             AlertKind.DOMAIN_LOSS_EXCEEDS_SPACE,
                             "After the loss of one of these failure domains, the others could not take all its replicas: "
                                     + joinNames(shortages) + ".",
-                            "Add chunk servers, or shorten retention periods. Otherwise such a loss leaves chunks with two replicas, while feeds go on."));
+                            "Add chunk servers, or shorten retention periods. Otherwise such a loss leaves chunks with one or two replicas, and the feeds with half of their headroom or more."));
         }
     }
 
@@ -162,6 +167,6 @@ final class CapacityMonitor {
     }
 
     private double getTrashBytes() {
-        return (double) scope.state().getNamespace().getTrash().getByteCount() * Protocols.REPLICA_COUNT;
+        return copies.getBudget().getEvictableBytes();
     }
 }

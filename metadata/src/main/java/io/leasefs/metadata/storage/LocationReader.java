@@ -6,6 +6,8 @@ import io.leasefs.metadata.report.ChunkHolders;
 import io.leasefs.metadata.report.ChunkReplicas;
 import io.leasefs.metadata.report.ReplicaIndex;
 import io.leasefs.metadata.report.ReportStream;
+import io.leasefs.metadata.report.ServerDirectory;
+import io.leasefs.metadata.report.ServerState;
 import io.leasefs.metadata.report.TrackedReplica;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Protocols;
@@ -21,8 +23,10 @@ import java.util.List;
 /** Answers clients' questions about replicas from whatever has been reported, complete or not. */
 public final class LocationReader {
     private final ReplicaIndex replicas;
+    private final ServerDirectory directory;
 
-    LocationReader(ReplicaIndex replicas) {
+    LocationReader(ReplicaIndex replicas, ServerDirectory directory) {
+        this.directory = directory;
         this.replicas = replicas;
     }
 
@@ -79,12 +83,18 @@ public final class LocationReader {
                 && replica.getVersion() == file.extents().getVersion(chunkIndex);
     }
 
-    private static void addChunk(FileHealth.Builder health, List<ReportStream> holders) {
-        long replicaCount = holders.stream().filter(ReportStream::isResponsive).count();
+    private void addChunk(FileHealth.Builder health, List<ReportStream> holders) {
+        List<ServerState> servers = holders.stream()
+                .filter(ReportStream::isResponsive)
+                .map(ReportStream::getServer)
+                .toList();
+        List<ServerState> remainingServers =
+                servers.stream().filter(server -> !server.isDecommissioned()).toList();
         health.setChunkCount(health.getChunkCount() + 1);
-        if (replicaCount == 0) {
+        if (servers.isEmpty()) {
             health.setMissingChunkCount(health.getMissingChunkCount() + 1);
-        } else if (replicaCount < Protocols.REPLICA_COUNT) {
+        } else if (remainingServers.size() < Protocols.REPLICA_COUNT
+                || directory.getTopology().isConcentrated(remainingServers)) {
             health.setUnderReplicatedChunkCount(health.getUnderReplicatedChunkCount() + 1);
         }
     }

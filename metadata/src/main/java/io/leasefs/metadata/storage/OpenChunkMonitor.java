@@ -9,9 +9,10 @@ import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.AddChunk;
 import io.leasefs.protocol.wire.StorageStatus;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
-/** Counts the open chunks that lack a replica. Repair does not see them until their writer or a recovery seals them. */
+/** Counts the open chunks that lack a replica or a second zone. Repair does not see them until their writer or a recovery seals them. */
 final class OpenChunkMonitor {
     private static final long MIN_PASS_INTERVAL_NANOS = 500_000_000;
 
@@ -23,6 +24,7 @@ final class OpenChunkMonitor {
     private record Shortage(long startNanos, int replicaCount) {}
 
     private final LeaderScope scope;
+    private final PipelineEvictor evictor;
     private final PacedWork fileVisits;
     private Map<ChunkId, Shortage> shortages = Map.of();
     private Map<ChunkId, Shortage> nextShortages = Map.of();
@@ -34,6 +36,7 @@ final class OpenChunkMonitor {
 
     OpenChunkMonitor(LeaderScope scope) {
         this.scope = scope;
+        evictor = new PipelineEvictor(scope);
         fileVisits = new PacedWork(scope.loop(), this::visitFiles);
     }
 
@@ -44,6 +47,7 @@ final class OpenChunkMonitor {
             nextPassNanos =
                     scope.getNanos() + Math.max(MIN_PASS_INTERVAL_NANOS, PASS_INTERVAL_NANOS_PER_FILE * fileIds.length);
             visitedCount = 0;
+            evictor.startPass();
             nextShortages = new HashMap<>();
             fileVisits.handleItems(Math.max(1, fileIds.length));
         }
@@ -62,27 +66,40 @@ final class OpenChunkMonitor {
     private boolean visitFiles(int fileCount) {
         for (int count = 0; count < fileCount && visitedCount < fileIds.length; count++) {
             FileInode file = scope.state().getNamespace().findFile(fileIds[visitedCount++]);
-            if (file != null && !scope.replicas().hasAllOpenReplicas(file)) {
-                file.getOpenChunks().forEach(chunk -> visitChunk(file, chunk));
+            if (file != null) {
+                visitFile(file);
             }
         }
         if (visitedCount == fileIds.length) {
             shortages = nextShortages;
-            underReplicatedCount = countShortages(Protocols.REPLICA_COUNT - 1);
+            underReplicatedCount = countShortages(Integer.MAX_VALUE);
             singleReplicaCount = countShortages(1);
         }
         return visitedCount < fileIds.length;
     }
 
+    private void visitFile(FileInode file) {
+        List<AddChunk> concentratedChunks =
+                file.getOpenChunks().stream().filter(this::isConcentrated).toList();
+        evictor.visitChunks(concentratedChunks);
+        if (!concentratedChunks.isEmpty() || !scope.replicas().hasAllOpenReplicas(file)) {
+            file.getOpenChunks().forEach(chunk -> visitChunk(file, chunk));
+        }
+    }
+
     private void visitChunk(FileInode file, AddChunk chunk) {
         int replicaCount = ChunkHolders.listHolders(scope.replicas(), file, chunk.getChunkIndex())
                 .size();
-        if (replicaCount < Protocols.REPLICA_COUNT) {
+        if (replicaCount < Protocols.REPLICA_COUNT || isConcentrated(chunk)) {
             var chunkId = new ChunkId(file.id(), chunk.getChunkIndex());
             Shortage previous = shortages.get(chunkId);
             nextShortages.put(
                     chunkId, new Shortage(previous == null ? scope.getNanos() : previous.startNanos(), replicaCount));
         }
+    }
+
+    private boolean isConcentrated(AddChunk chunk) {
+        return scope.directory().getTopology().isPipelineConcentrated(chunk.getMemberStorageIdsList());
     }
 
     private long countShortages(int maxReplicaCount) {

@@ -45,7 +45,9 @@ final class PipelineAllocator {
         pipeline.setIsInOneDomain(topology.isInOneZone(members));
         if (topology.canOmitZone()) {
             members.stream()
-                    .map(member -> topology.getZone(member.getFailureDomain()).toString())
+                    .map(ServerState::getFailureDomain)
+                    .filter(domain -> !topology.isMismatched(domain))
+                    .map(domain -> topology.getZone(domain).toString())
                     .distinct()
                     .forEach(pipeline::addZones);
         }

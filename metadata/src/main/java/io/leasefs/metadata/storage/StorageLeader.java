@@ -98,12 +98,12 @@ public final class StorageLeader implements ReportListener {
                 new CommandSender(loop, state, directory, term),
                 context::getLeaseClockNanos,
                 context::proposeEdit);
-        monitor = new ServerMonitor(scope, settings);
+        monitor = new ServerMonitor(scope, settings, sweeper);
         peerLinks = new PeerLinkMonitor(scope);
         copies = new CopyScheduler(scope);
         scans = new ScanScheduler(scope);
         capacity = new CapacityMonitor(scope, copies);
-        admission = new WriteAdmission(scope, copies.getBudget());
+        admission = new WriteAdmission(scope, copies.getBudget(), monitor::isViewComplete);
         var deletes = new PendingDeletes(scope);
         salvage = new SalvageManager(scope, monitor::isViewComplete, sweeper, scans, copies);
         unknownReplicas = new UnknownReplicas(scope, deletes, salvage);
@@ -122,7 +122,14 @@ public final class StorageLeader implements ReportListener {
         decommissions = new Decommissions(scope);
         maintenance = new DomainMaintenance(scope, monitor::isViewComplete, sweeper);
         adminCommands = new AdminCommands(
-                scope, recoveries, salvage, unknownReplicas, monitor::isViewComplete, lossGuard, maintenance);
+                scope,
+                recoveries,
+                salvage,
+                unknownReplicas,
+                monitor::isViewComplete,
+                lossGuard,
+                maintenance,
+                copies.getBudget());
         restoreMonitor = new RestoreMonitor(scope, lossGuard);
         if (restoreMonitor.needsGeneration()) {
             lossGuard.recordEvidence(term.getGeneration(), "its state was restored from a backup");
@@ -361,6 +368,9 @@ public final class StorageLeader implements ReportListener {
         lostEdits.checkChunk(chunkId);
         salvage.onReplicaReported(chunkId);
         repair.onReplicaReported(stream, chunkId, state);
+        if (state != ReplicaState.SEALED) {
+            maintenance.onReplicaLost(chunkId);
+        }
         if (state == ReplicaState.REMOVED) {
             recoveries.onReplicaRemoved(stream, chunkId);
         }

@@ -82,7 +82,7 @@ public final class StorageManager {
         receiver = new ReportReceiver(loop, workerPool, state, directory, replicas);
         sweeper = new LocationSweeper(loop, workerPool, directory, replicas);
         replicaSetUpdater = new ReplicaSetUpdater(loop, workerPool, directory, settings.replicaSetsPerServer());
-        locationReader = new LocationReader(replicas);
+        locationReader = new LocationReader(replicas, directory);
         allocator = new PipelineAllocator(directory, settings.chunkSizeBytes());
         trackedChunkVisits = new PacedWork(loop, this::visitTrackedChunks);
         clock = new PauseTolerantClock(loop, TICK_INTERVAL_NANOS);

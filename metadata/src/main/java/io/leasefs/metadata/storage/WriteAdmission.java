@@ -16,6 +16,7 @@ import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.FeedLoad;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses the writers that would take the disk time or the space of the running feeds. It never refuses a feed that is running. */
@@ -25,13 +26,15 @@ final class WriteAdmission {
 
     private final LeaderScope scope;
     private final SpaceBudget budget;
+    private final BooleanSupplier canDeleteReplicas;
     private List<ServerState> overloadedServers = List.of();
     private int usableServerCount;
     private long feedBytesPerSecond;
     private long excessBytesPerSecond;
     private @Nullable Long lastFeedNanoTime;
 
-    WriteAdmission(LeaderScope scope, SpaceBudget budget) {
+    WriteAdmission(LeaderScope scope, SpaceBudget budget, BooleanSupplier canDeleteReplicas) {
+        this.canDeleteReplicas = canDeleteReplicas;
         this.scope = scope;
         this.budget = budget;
     }
@@ -60,11 +63,17 @@ final class WriteAdmission {
             throw LeaseFsException.create(
                     ErrorCode.OVERLOADED, "the cluster is overloaded, and takes no new writers: %s", describeLoad());
         }
-        if (request.getIsBulk() && isHeadroomReached()) {
+        // The trash counts as free, because it is purged when the feeds need its space.
+        if (request.getIsBulk() && isHeadroomReached(budget.getEvictableBytes())) {
             throw LeaseFsException.create(
                     ErrorCode.NO_SPACE,
                     "the last %s of the cluster's space are kept for live feeds",
                     ByteCounts.formatRounded((long) budget.getHeadroomBytes()));
+        }
+        if (request.getIsBulk() && !canDeleteReplicas.getAsBoolean() && isHeadroomReached(0)) {
+            throw LeaseFsException.create(
+                    ErrorCode.NOT_ENOUGH_SERVERS,
+                    "the remaining space is kept for live feeds, and the trash frees none until all chunk servers have reported");
         }
     }
 
@@ -90,9 +99,7 @@ final class WriteAdmission {
         return !overloadedServers.isEmpty() && otherCount < Math.max(Protocols.REPLICA_COUNT, overloadedServers.size());
     }
 
-    /** The trash counts as free, because it is purged when the feeds need its space. */
-    private boolean isHeadroomReached() {
-        double trashBytes = (double) scope.state().getNamespace().getTrash().getByteCount() * Protocols.REPLICA_COUNT;
+    private boolean isHeadroomReached(double trashBytes) {
         return lastFeedNanoTime != null
                 && scope.getNanos() - lastFeedNanoTime < FEED_MEMORY_NANOS
                 && usableServerCount >= Protocols.REPLICA_COUNT

@@ -293,6 +293,24 @@ class ReplicaPlacerTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"2, 12, '1 3 5 2'", "2, 12, '1 3 5 7 9 11 2'", "2, 1, '1 3 2'", "3, 1, '1 4 2 5'"})
+    void congestedWriterGetsTwoZones(int zoneCount, int rackCount, String silentIds) {
+        List<FakeServer> servers = createServers(12, index -> index % zoneCount + (rackCount > 1 ? "/" + index : ""));
+        var request = AllocatePipeline.newBuilder();
+        Splitter.on(' ')
+                .splitToStream(silentIds)
+                .map(Long::parseLong)
+                .forEach(id -> request.addSilentStorageIds(id).addSuspectStorageIds(id));
+
+        for (int attempt = 0; attempt < 200; attempt++) {
+            assertThat(placePipeline(servers, request).stream()
+                            .map(FakeServer::getZone)
+                            .distinct())
+                    .hasSize(2);
+        }
+    }
+
     @Test
     void givesSmallThirdZoneOnlyItsShare() {
         List<FakeServer> servers = createServers(62, index -> (index < 2 ? "small" : index % 2) + "/" + index);

@@ -17,6 +17,7 @@ import io.leasefs.protocol.error.LeaseLostException;
 import io.leasefs.protocol.wire.AddChunk;
 import io.leasefs.protocol.wire.AddChunks;
 import io.leasefs.protocol.wire.Alert;
+import io.leasefs.protocol.wire.CopyReplica;
 import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.Empty;
@@ -40,6 +41,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -222,26 +224,39 @@ class FailoverTest extends ScenarioFixture {
 
     @ParameterizedTest
     @ValueSource(ints = {15, 60})
-    void startsNoRepairWhileSeveralRacksAreBrieflyCutOff(int partitionSeconds) throws IOException {
+    void copiesOnlyLastReplicasWhileSeveralRacksAreBrieflyCutOff(int partitionSeconds) throws IOException {
         startCluster(ClusterOptions.DEFAULT.withServerCounts(3, 10).withLayout(1, 5));
-        writeFile(PATH, 20 * CHUNK_BYTES);
-        List<Envelope> repairs = recordRepairCommands();
+        Recording recording = writeFile(PATH, 20 * CHUNK_BYTES);
+        List<SimulatedChunkServer> isolatedServers = cluster.getChunkServers().stream()
+                .filter(server -> List.of("rack-1", "rack-2").contains(server.getFailureDomain()))
+                .toList();
         List<MetadataResponse> timeoutEdits = recordEdits(Edit::hasDeclareDeadStorageId);
 
         for (int round = 0; round < 2; round++) {
-            cluster.getChunkServers().stream()
-                    .filter(server -> List.of("rack-1", "rack-2").contains(server.getFailureDomain()))
-                    .forEach(cluster::isolateNode);
+            List<Integer> expectedIndexes = IntStream.range(
+                            0, recording.getFile().extents().getCount())
+                    .filter(index -> cluster.listSealedReplicaHolders(recording.getChunkId(index)).stream()
+                                    .filter(isolatedServers::contains)
+                                    .count()
+                            == 2)
+                    .boxed()
+                    .toList();
+            List<Envelope> repairs = recordRepairCommands();
+            isolatedServers.forEach(cluster::isolateNode);
             runForSeconds(partitionSeconds);
             assertThat(getLeaderStatus().getAlertsList())
                     .extracting(Alert::getKind)
                     .contains("partition_suspected");
+            assertThat(repairs).allMatch(envelope -> ((ReportCommand) envelope.message()).getDeletesCount() == 0);
             cluster.removePartitions();
             runForSeconds(10);
+            assertThat(repairs.stream()
+                            .flatMap(envelope -> ((ReportCommand) envelope.message()).getCopiesList().stream())
+                            .map(CopyReplica::getChunkIndex))
+                    .containsExactlyInAnyOrderElementsOf(expectedIndexes);
         }
 
         assertThat(timeoutEdits).isEmpty();
-        assertThat(repairs).isEmpty();
     }
 
     @Test

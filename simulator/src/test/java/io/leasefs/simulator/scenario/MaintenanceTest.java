@@ -10,19 +10,27 @@ import io.leasefs.protocol.wire.ChunkServerStatus;
 import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.Maintenance;
 import io.leasefs.protocol.wire.MaintenanceStatus;
+import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.protocol.wire.ReportBadReplica;
+import io.leasefs.protocol.wire.ReportMessage;
 import io.leasefs.protocol.wire.StorageStatus;
 import io.leasefs.testkit.Envelope;
+import io.leasefs.testkit.MessageRewriter;
 import io.leasefs.testkit.MessageRule;
+import io.leasefs.testkit.SimulatedDisk;
 import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.servers.ClusterOptions;
 import io.leasefs.testkit.servers.SimulatedChunkServer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MaintenanceTest extends ScenarioFixture {
     private static final long DEAD_SECONDS = SETTINGS.deadServerTimeout().toSeconds();
@@ -161,6 +169,44 @@ class MaintenanceTest extends ScenarioFixture {
         endMaintenance();
     }
 
+    /** An unmounted disk leaves service without failing first, so the leader may see no heartbeat with a failing disk. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void isNoLongerReadyOnceTheOnlyOtherReplicaIsLost(boolean isCorrupt) throws IOException {
+        startCluster(ClusterOptions.DEFAULT.withServerCounts(3, 9).withLayout(2, 3));
+        Recording recording = writeFile(PATH, 1000);
+        List<SimulatedChunkServer> holders = cluster.listSealedReplicaHolders(recording.getChunkId(0));
+        network.dropMessages(COPY);
+        holders.get(1).crashProcess();
+        startMaintenance(holders.getFirst().getFailureDomain(), 600);
+        runForSeconds(15);
+        assertThat(getMaintenance().getObstacle()).isEmpty();
+
+        byte[] pattern = Arrays.copyOf(recording.getWrittenBytes(), 32);
+        SimulatedDisk disk = findDisk(holders.getLast(), pattern);
+        network.rewriteMessages(MaintenanceTest::hideFailingDisk);
+        if (isCorrupt) {
+            flipBit(holders.getLast(), pattern, 0);
+            cluster.waitForResult(new DirectConnection(cluster, cluster.waitForLeader())
+                    .sendRequest(MetadataRequest.newBuilder()
+                            .setReportBadReplica(ReportBadReplica.newBuilder()
+                                    .setFileId(recording.getFileId())
+                                    .setStorageId(holders.getLast().getStorageId()))));
+        } else {
+            disk.setFailed(true);
+        }
+        runForSeconds(7);
+
+        assertThat(getMaintenance().getObstacle()).isNotEmpty();
+        runForSeconds(13);
+
+        assertThat(getMaintenance().getObstacle()).startsWith("1 chunks have no replica");
+        disk.setFailed(false);
+        network.removeRules();
+        holders.get(1).startProcess();
+        endMaintenance();
+    }
+
     @Test
     void survivesRestartOfMetadataServersAndThenExpires() throws IOException {
         writeFile(PATH, 10 * CHUNK_BYTES);
@@ -192,6 +238,15 @@ class MaintenanceTest extends ScenarioFixture {
 
         startCluster(ClusterOptions.DEFAULT.withServerCounts(3, 3));
         assertThatThrownBy(() -> startMaintenance("rack-1", 600)).hasMessageContaining("would leave 2 chunk servers");
+    }
+
+    private static List<MessageRewriter.Delivery> hideFailingDisk(MessageRewriter.Delivery delivery) {
+        if (!(delivery.message() instanceof ReportMessage report && report.hasHeartbeat())) {
+            return List.of(delivery);
+        }
+        ReportMessage.Builder message = report.toBuilder();
+        message.getHeartbeatBuilder().getUsageBuilder().clearHasFailingDisk();
+        return List.of(new MessageRewriter.Delivery(message.build(), delivery.payload()));
     }
 
     /** Requires each flush to end within 100 ms of simulated time. */

@@ -60,10 +60,17 @@ class RepairLimitTest {
         destroyServer(findHolderOfUnderReplicatedChunk());
 
         assertThat(getStorage().getIssuedCopyCount()).isPositive();
-        assertThat(getStorage().getSingleReplicaChunkCount()).isZero();
+        assertThat(getStorage().getServersList().stream()
+                                .filter(server -> server.getState() == ChunkServerStatus.State.LIVE)
+                                .mapToLong(ChunkServerStatus::getAvailableBytes)
+                                .sum()
+                        - getStorage().getRepair().getHeadroomBytes() / 2)
+                .isNotNegative();
+        assertThat(listAlertKinds()).contains("last_replicas_wait_for_space");
         assertThat(getStorage().getUnderReplicatedChunkCount()).isGreaterThanOrEqualTo(lostCount);
 
-        cluster.addChunkServer("new").startProcess();
+        cluster.addChunkServer("new-1").startProcess();
+        cluster.addChunkServer("new-2").startProcess();
         cluster.waitUntil(() -> cluster.isFullyReplicated(PATH));
         runForSeconds(2);
         assertThat(getStorage().getRepair().getWait()).isEqualTo(Wait.NONE);
@@ -171,7 +178,7 @@ class RepairLimitTest {
         }
         runForSeconds(40);
         writeFile(PATH, 90);
-        assertThat(listAlertKinds()).isEmpty();
+        assertThat(listAlertKinds()).containsExactly("failure_domain_mismatch");
 
         limitFreeChunks(18);
 

@@ -3,6 +3,7 @@ package io.leasefs.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.leasefs.chunkserver.store.journal.Journal;
 import io.leasefs.client.simulation.SimulatedClient;
 import io.leasefs.testkit.SimulatedNode;
 import java.io.IOException;
@@ -33,5 +34,31 @@ class StuckSalvageTest extends RestoreFixture {
         assertThat(cluster.isFileClosed("/other")).isTrue();
         assertThat(client.readFile("/other")).isEqualTo(otherBytes);
         assertThat(readSalvagedFiles().values()).containsExactly(ByteString.copyFrom(newerBytes));
+    }
+
+    @Test
+    void salvageOfOpenFileLeavesTheHeadroom() throws IOException {
+        startCluster(
+                1,
+                OPTIONS.withServerCounts(1, 3)
+                        .withSettings(
+                                OPTIONS.metadataSettings(),
+                                OPTIONS.chunkServerSettings().withJournalBytes(Journal.MIN_SIZE_BYTES)));
+        writer = writerClient.createFile(PATH);
+        flushBytes(1000);
+        ByteString backup = cluster.takeBackup();
+        flushBytes(40 * CHUNK_BYTES);
+        closeAndBackUp();
+        cluster.getChunkServers().forEach(server -> server.getDisks().getFirst().limitFreeBytes(20L * CHUNK_BYTES));
+
+        startRestore(backup);
+        runForSeconds(60);
+
+        assertThat(cluster.isFileClosed(PATH)).isFalse();
+        assertThat(getStatus().getStorage().getServersList())
+                .allSatisfy(server -> assertThat(server.getAvailableBytes()).isGreaterThan(7L * CHUNK_BYTES));
+
+        cluster.getChunkServers().forEach(server -> server.getDisks().getFirst().resetCapacity());
+        assertThat(readRecoveredFile()).isEqualTo(writtenBytes);
     }
 }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leasefs.chunkserver.ChunkServerSettings;
 import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.metadata.config.MetadataSettings;
+import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.ReportCommand;
@@ -17,6 +19,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,9 +32,15 @@ class RepairTest extends StorageFixture {
         byte[] expectedBytes = writeFile(PATH, 1 << 20);
         List<SimulatedChunkServer> lostServers = listFirstChunkHolders().subList(0, 2);
 
+        FileInode file = cluster.getFile(PATH);
+        long lastReplicaCount = IntStream.range(0, file.extents().getCount())
+                .filter(index -> cluster.listSealedReplicaHolders(new ChunkId(file.id(), index))
+                        .containsAll(lostServers))
+                .count();
+
         lostServers.forEach(SimulatedNode::crashProcess);
         cluster.runFor(deadServerTimeout.minusSeconds(2));
-        assertThat(getStatus().getStorage().getIssuedCopyCount()).isZero();
+        assertThat(getStatus().getStorage().getIssuedCopyCount()).isEqualTo(lastReplicaCount);
         cluster.waitUntil(() -> cluster.isFullyReplicated(PATH), PROMPT_TIMEOUT);
 
         lostServers.forEach(SimulatedNode::startProcess);

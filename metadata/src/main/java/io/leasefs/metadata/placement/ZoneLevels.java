@@ -1,0 +1,100 @@
+package io.leasefs.metadata.placement;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
+
+import io.leasefs.metadata.wire.ChunkServerRecord;
+import io.leasefs.protocol.FailureDomain;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Which level of {@code failure.domain} names the zones. It depends only on what the registered servers have configured, and
+ * not on whether they are dead or decommissioned.
+ *
+ * @param zoneDepth the outermost level at which the domains differ, without the mismatched ones
+ * @param mismatchedDomains the domains that do not fit the others' levels. Such a server may stand in any zone, so it counts
+ *     for none.
+ */
+public record ZoneLevels(int zoneDepth, Set<FailureDomain> mismatchedDomains) {
+    /** With fewer configured domains, those servers could not take two replicas of every chunk. */
+    private static final double MIN_CONFIGURED_SHARE = 1.0 / 3;
+
+    public static ZoneLevels deriveLevels(Collection<ChunkServerRecord> servers) {
+        Set<FailureDomain> mismatchedDomains = findMismatchedDomains(servers);
+        return new ZoneLevels(
+                computeBranchDepth(servers.stream()
+                        .map(ZoneLevels::parseDomain)
+                        .filter(domain -> !mismatchedDomains.contains(domain))
+                        .toList()),
+                mismatchedDomains);
+    }
+
+    /** Returns the outermost level at which {@code domains} differ. */
+    static int computeBranchDepth(List<FailureDomain> domains) {
+        return FailureDomain.findCommonAncestor(domains).getDepth() + 1;
+    }
+
+    /**
+     * The servers with the most common number of levels define the zones. A server outside those zones is mismatched if it has no
+     * {@code failure.domain}, or if the zones contain racks.
+     */
+    private static Set<FailureDomain> findMismatchedDomains(Collection<ChunkServerRecord> servers) {
+        List<FailureDomain> configuredDomains = servers.stream()
+                .filter(ZoneLevels::hasConfiguredDomain)
+                .map(ZoneLevels::parseDomain)
+                .toList();
+        if (configuredDomains.isEmpty() || configuredDomains.size() < MIN_CONFIGURED_SHARE * servers.size()) {
+            return Set.of();
+        }
+        List<FailureDomain> referenceDomains =
+                removeOutlier(configuredDomains.stream().collect(groupingBy(FailureDomain::getDepth)).values().stream()
+                        .max(Comparator.<List<FailureDomain>>comparingInt(List::size)
+                                .thenComparingInt(domains -> domains.getFirst().getDepth()))
+                        .orElseThrow());
+        int depth = computeBranchDepth(referenceDomains);
+        Set<FailureDomain> zones = referenceDomains.stream()
+                .map(domain -> domain.getAncestor(depth))
+                .collect(toSet());
+        boolean isNested = hasRacksInZones(referenceDomains);
+        Set<FailureDomain> mismatchedDomains = new HashSet<>();
+        for (ChunkServerRecord server : servers) {
+            FailureDomain domain = parseDomain(server);
+            if (zones.size() > 1
+                    && !zones.contains(domain.getAncestor(depth))
+                    && (isNested || !hasConfiguredDomain(server))) {
+                mismatchedDomains.add(domain);
+            }
+        }
+        return mismatchedDomains;
+    }
+
+    /** Removes the one server whose outer levels, as after a typing error, would merge the others' zones of racks into one. */
+    private static List<FailureDomain> removeOutlier(List<FailureDomain> domains) {
+        int depth = computeBranchDepth(domains);
+        Map<FailureDomain, List<FailureDomain>> domainsByZone =
+                domains.stream().collect(groupingBy(domain -> domain.getAncestor(depth)));
+        return domainsByZone.values().stream()
+                .filter(zoneDomains -> zoneDomains.size() == domains.size() - 1 && hasRacksInZones(zoneDomains))
+                .findAny()
+                .orElse(domains);
+    }
+
+    /** Requires {@code domains} of equal depth. */
+    private static boolean hasRacksInZones(List<FailureDomain> domains) {
+        return domains.getFirst().getDepth() > computeBranchDepth(domains);
+    }
+
+    /** The default of {@code failure.domain} is the server's name. */
+    private static boolean hasConfiguredDomain(ChunkServerRecord server) {
+        return !server.getFailureDomain().equals(server.getName());
+    }
+
+    private static FailureDomain parseDomain(ChunkServerRecord server) {
+        return FailureDomain.parse(server.getFailureDomain());
+    }
+}
