@@ -31,42 +31,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 
 /** S3's writes on an embedded cluster with two gateways. {@code S3Test} uses real clients. */
-class S3WriteTest extends EmbeddedGatewayTestCase {
+class S3WriteTest extends S3TestCase {
     private static final String CHECK_TEXT = "123456789";
     private static final String LARGE_TEXT = CHECK_TEXT.repeat(20_000);
     private static final String PART_TEXT = "p".repeat(5 << 20);
-
-    private record Reply(int status, String text, java.net.http.HttpHeaders headers) {
-        String getElement(String name) {
-            return Pattern.compile("<" + name + ">(.*?)</")
-                    .matcher(text)
-                    .results()
-                    .map(match -> match.group(1))
-                    .findFirst()
-                    .orElse("");
-        }
-
-        String getHeader(String name) {
-            return headers.firstValue(name).orElse("");
-        }
-
-        /** Returns the error code, or "ok". */
-        String getOutcome() {
-            return status < 300 && !text.contains("<Error>") ? "ok" : getElement("Code");
-        }
-    }
-
-    private S3Credentials keys;
-    private String address;
-    private String bucket;
-
-    @BeforeEach
-    void createBucket(TestInfo test) throws Exception {
-        keys = new ObjectClient(gateway.client).getWriteCredentials();
-        address = gateway.address;
-        bucket = "/" + Ascii.toLowerCase(test.getTestMethod().orElseThrow().getName());
-        assertOutcome("ok", "PUT", "", "");
-    }
 
     @Test
     void storesHeadersAndMovesReplacedAndDeletedObjectsToTheTrash() throws Exception {
@@ -327,42 +295,5 @@ class S3WriteTest extends EmbeddedGatewayTestCase {
         assertThat(gateway.client.listDirectory(bucket + "/native")).isEmpty();
         assertOutcome("ok", "DELETE", "", "");
         assertOutcome("NoSuchBucket", "DELETE", "", "");
-    }
-
-    private static String formatParts(Object... numbersAndTags) {
-        return ("<CompleteMultipartUpload>"
-                        + "<Part><PartNumber>%s</PartNumber><ETag>%s</ETag></Part>".repeat(numbersAndTags.length / 2)
-                        + "</CompleteMultipartUpload>")
-                .formatted(numbersAndTags);
-    }
-
-    private String readText(String key) throws IOException {
-        return new String(gateway.readFile(bucket + key), UTF_8);
-    }
-
-    private void assertOutcome(String expectedOutcome, String method, String target, String body, String... headers)
-            throws Exception {
-        Reply reply = sendRequest(method, target, body, headers);
-        assertThat(reply.getOutcome())
-                .as("%s %s: %s", method, target, reply.text())
-                .isEqualTo(expectedOutcome);
-    }
-
-    private S3Requests.SignedRequest signRequest(String method, String target, String... headers) {
-        var headersByName = new HashMap<String, String>();
-        for (int index = 0; index < headers.length; index += 2) {
-            headersByName.put(headers[index], headers[index + 1]);
-        }
-        return S3Requests.signRequest(gateway.getScheme() + address, keys, method, bucket + target, headersByName);
-    }
-
-    private Reply sendRequest(String method, String target, String body, String... headers) throws Exception {
-        return sendRequest(signRequest(method, target, headers).builder(), method, body);
-    }
-
-    private static Reply sendRequest(HttpRequest.Builder request, String method, String body) throws Exception {
-        HttpResponse<byte[]> response =
-                gateway.sendRequest(request.method(method, HttpRequest.BodyPublishers.ofString(body)));
-        return new Reply(response.statusCode(), new String(response.body(), UTF_8), response.headers());
     }
 }

@@ -87,6 +87,7 @@ public final class HttpExchange {
     private final HttpStatistics statistics;
     private final ArrivalOrder.Arrival arrival;
     private final ServerClocks clocks;
+    private final MemoryReservation memory;
     private final String peerAddress;
     private boolean isBodyRequested;
     private boolean isBodyComplete;
@@ -97,7 +98,9 @@ public final class HttpExchange {
             Response response,
             HttpStatistics statistics,
             ArrivalOrder.Arrival arrival,
-            ServerClocks clocks) {
+            ServerClocks clocks,
+            MemoryReservation memory) {
+        this.memory = memory;
         this.clocks = clocks;
         this.arrival = arrival;
         this.statistics = statistics;
@@ -120,6 +123,11 @@ public final class HttpExchange {
 
     public ServerClocks getClocks() {
         return clocks;
+    }
+
+    /** Reserves heap until the request ends, or refuses the request with status 503. Call it before the allocation, on any thread. */
+    public void reserveMemory(long byteCount) throws HttpStatusException {
+        memory.addBytes(byteCount);
     }
 
     public boolean isHeadRequest() {

@@ -1,5 +1,6 @@
 package io.leasefs.http;
 
+import java.util.concurrent.atomic.AtomicLong;
 import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -65,6 +66,7 @@ public final class HttpServer implements AutoCloseable {
     private final ServerClocks clocks;
     private final ArrivalOrder arrivalOrder;
     private final ConnectionDrain connectionDrain = new ConnectionDrain();
+    private final AtomicLong memoryBudget = MemoryReservation.createBudget();
     private final String name;
     private final RequestHandler handler;
     private final ServerConnector connector;
@@ -231,8 +233,8 @@ public final class HttpServer implements AutoCloseable {
                 HttpExchange.getSocket(connection.getEndPoint()).getChannel());
         try {
             connectionDrain.startRequest(request);
-            try {
-                runExchange(new HttpExchange(request, response, statistics, arrival, clocks));
+            try (var memory = new MemoryReservation(memoryBudget)) {
+                runExchange(new HttpExchange(request, response, statistics, arrival, clocks, memory));
             } finally {
                 connectionDrain.endRequest(request);
             }

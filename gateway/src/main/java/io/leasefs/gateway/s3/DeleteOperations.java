@@ -42,7 +42,7 @@ final class DeleteOperations {
     }
 
     static void deleteObjects(WriteRequest request) throws IOException {
-        XmlElement document = XmlElement.readDocument(new RequestBody(request), "Delete");
+        XmlElement document = XmlElement.readDocument(request.exchange(), new RequestBody(request), "Delete");
         List<XmlElement> objects = document.listChildren("Object");
         if (objects.isEmpty() || objects.size() > MAX_KEY_COUNT) {
             throw XmlElement.createMalformed("it must have 1 to " + MAX_KEY_COUNT + " objects");
@@ -55,6 +55,7 @@ final class DeleteOperations {
                     || !(object.getChildText("LastModifiedTime") + object.getChildText("Size")).isEmpty()) {
                 throw S3Exception.createNotImplemented("a deletion with a VersionId, LastModifiedTime or Size");
             }
+            XmlDocument.reserveEntry(request.exchange(), object.getChildText("Key"));
         }
         // All edits are in flight together, and share a few log entries.
         List<CompletableFuture<EditResult>> deletions = objects.stream()

@@ -160,6 +160,7 @@ final class MultipartOperations {
         var commonPrefixes = new LinkedHashSet<String>();
         for (MultipartUploadStatus upload : page.getUploadsList()) {
             String key = upload.getPath().substring(bucketPath.length());
+            XmlDocument.reserveEntry(request.exchange(), key);
             int delimiterIndex = delimiter.isEmpty() ? -1 : key.indexOf(delimiter, prefix.length());
             if (delimiterIndex >= 0) {
                 commonPrefixes.add(key.substring(0, delimiterIndex + delimiter.length()));

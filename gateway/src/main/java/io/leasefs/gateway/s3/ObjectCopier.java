@@ -1,5 +1,7 @@
 package io.leasefs.gateway.s3;
 
+import io.leasefs.protocol.wire.ObjectSource;
+import java.net.URLDecoder;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -60,25 +62,36 @@ final class ObjectCopier {
         }
         boolean replacesMetadata = directive.equals("REPLACE");
         String algorithmName = request.getHeader("x-amz-checksum-algorithm");
-        if (source.path().equals(request.path()) && !replacesMetadata && algorithmName.isEmpty()) {
+        boolean isInPlace = source.path().equals(request.path());
+        if (isInPlace && !replacesMetadata && algorithmName.isEmpty()) {
             throw S3Exception.createBadRequest(
                     "InvalidRequest", "a copy of an object to itself must change its metadata");
         }
-        SlowResponse.sendResult(request, () -> {
+        SlowResponse.sendResult(request, onTransferStart -> {
             try (LeaseFsInputStream input = openSource()) {
                 long length = input.resolveLength();
-                checkConditions(input, source.getVersion(input, length));
+                FileVersion version = source.getVersion(input, length);
+                checkConditions(input, version);
                 ObjectAttributes sourceAttributes =
                         ObjectClient.getStatusAtOpen(input).getObjectAttributes();
                 ObjectAttributes.Builder attributes = replacesMetadata
                         ? ObjectHeaders.parseHeaders(request)
                         : ObjectAttributes.newBuilder().addAllHeaders(sourceAttributes.getHeadersList());
+                ObjectWriter writer = ObjectWriter.forObject(request, attributes, 0);
+                if (isInPlace || hasSourceConditions()) {
+                    writer.requireSource(ObjectSource.newBuilder()
+                            .setPath(source.path())
+                            .setFileId(version.fileId())
+                            .setEpoch(version.writerEpoch())
+                            .setLength(length)
+                            .setIsPrefix(!isInPlace && ObjectClient.getStatusAtOpen(input).getIsOpen()));
+                }
                 return copyRange(
                         input,
                         length,
-                        ObjectWriter.forObject(request, attributes, 0),
+                        writer,
                         algorithmName.isEmpty() ? sourceAttributes.getChecksum().getAlgorithm() : algorithmName,
-                        "CopyObjectResult");
+                        "CopyObjectResult", onTransferStart);
             }
         });
     }
@@ -90,7 +103,7 @@ final class ObjectCopier {
         if (!hasRange && !rangeHeader.isEmpty()) {
             throw S3Exception.createInvalidArgument(SOURCE_HEADER + "-range must be bytes=FIRST-LAST");
         }
-        SlowResponse.sendResult(request, () -> {
+        SlowResponse.sendResult(request, onTransferStart -> {
             try (LeaseFsInputStream input = openSource()) {
                 FileVersion version = source.getVersion(input, input.resolveLength());
                 if (hasRange) {
@@ -103,7 +116,7 @@ final class ObjectCopier {
                             "InvalidRange", "the range ends beyond the source's length " + version.length());
                 }
                 input.seek(hasRange ? Long.parseLong(range.group(1)) : 0);
-                return copyRange(input, endOffset - input.getPosition(), writer, algorithmName, "CopyPartResult");
+                return copyRange(input, endOffset - input.getPosition(), writer, algorithmName, "CopyPartResult", onTransferStart);
             }
         });
     }
@@ -115,32 +128,48 @@ final class ObjectCopier {
         return version != null && source.hasPrefix(input, version, version.length()) ? version : currentVersion;
     }
 
+    private boolean hasSourceConditions() {
+        return request.amzHeaders().keySet().stream().anyMatch(name -> name.startsWith(SOURCE_HEADER + "-if-"));
+    }
+
     private void checkConditions(LeaseFsInputStream input, FileVersion version) throws IOException {
         conditions.checkSource(Validators.forFile(version, source.getModificationDate(input)));
     }
 
     private XmlDocument copyRange(
-            LeaseFsInputStream input, long length, ObjectWriter writer, String algorithmName, String rootName)
+            LeaseFsInputStream input, long length, ObjectWriter writer, String algorithmName, String rootName, Runnable onTransferStart)
             throws IOException {
         ChecksumAlgorithm algorithm = ChecksumAlgorithm.parseOptionalName(algorithmName);
         List<ChecksumAlgorithm.Digest> digests = algorithm == null ? List.of() : List.of(algorithm.createDigest());
-        ObjectWriter.StoredObject object = writer.storeContent(output -> {
-            try {
-                ObjectWriter.copyBytes(input, length, digests, output);
-            } catch (NotFoundException _) {
-                throw new S3Exception(
-                        HttpStatus.SERVICE_UNAVAILABLE_503,
-                        "ServiceUnavailable",
-                        source.path() + " was replaced or deleted during the copy");
-            }
-            return algorithm == null
-                    ? ObjectChecksum.getDefaultInstance()
-                    : algorithm.createChecksum(digests.getFirst().finishValue());
-        });
+        ObjectWriter.StoredObject object;
+        try {
+            object = writer.storeContent(output -> {
+                onTransferStart.run();
+                try {
+                    ObjectWriter.copyBytes(input, length, digests, output);
+                } catch (NotFoundException _) {
+                    throw createChangedSource();
+                }
+                return algorithm == null
+                        ? ObjectChecksum.getDefaultInstance()
+                        : algorithm.createChecksum(digests.getFirst().finishValue());
+            });
+        } catch (LeaseFsException error) {
+            // A request without a condition succeeds when its client repeats it.
+            boolean hasConditions = hasSourceConditions() || new RequestConditions(request.exchange()).hasEditConditions();
+            throw error.getCode() == ErrorCode.PRECONDITION_FAILED && !hasConditions ? createChangedSource() : error;
+        }
         XmlDocument xml = new XmlDocument(rootName, true)
                 .addElement("ETag", object.entityTag())
                 .addTime("LastModified", source.wallClock().millis());
         return ChecksumAlgorithm.addElement(xml, object.checksum());
+    }
+
+    private S3Exception createChangedSource() {
+        return new S3Exception(
+                HttpStatus.SERVICE_UNAVAILABLE_503,
+                "ServiceUnavailable",
+                source.path() + " was replaced or deleted during the copy");
     }
 
     private LeaseFsInputStream openSource() throws IOException {
@@ -157,13 +186,14 @@ final class ObjectCopier {
         throw new S3Exception(HttpStatus.NOT_FOUND_404, "NoSuchKey", source.path() + " is not a file");
     }
 
+    /** Unlike in the path of a request, S3 takes a plus sign for a space here. */
     private static String parseSourcePath(String header) throws S3Exception {
         List<String> parts = Splitter.on('?').limit(2).splitToList(header);
         if (parts.size() > 1 && !parts.get(1).equals("versionId=null")) {
             throw S3Exception.createNotImplemented("a version of the source");
         }
         try {
-            String path = S3Names.decodeComponent(new String(parts.getFirst().getBytes(ISO_8859_1), UTF_8));
+            String path = URLDecoder.decode(new String(parts.getFirst().getBytes(ISO_8859_1), UTF_8), UTF_8);
             checkArgument(path.indexOf('/', 1) > 0);
             return path.startsWith("/") ? path : "/" + path;
         } catch (IllegalArgumentException _) {

@@ -1,5 +1,6 @@
 package io.leasefs.gateway.s3;
 
+import io.leasefs.http.HttpExchange;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.primitives.Longs;
@@ -20,7 +21,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Answers ListObjectsV2, ListObjects, which rclone uses by default, and ListObjectVersions, with one version per key. */
-record ObjectListing(LeaseFsClient client, String bucket, Map<String, String> parameters, boolean servesPrefixes) {
+record ObjectListing(HttpExchange exchange, LeaseFsClient client, String bucket, Map<String, String> parameters, boolean servesPrefixes) {
     static final ImmutableSet<String> PARAMETER_NAMES = ImmutableSet.of(
             "list-type",
             "prefix",
@@ -96,6 +97,7 @@ record ObjectListing(LeaseFsClient client, String bucket, Map<String, String> pa
         var cursor = new KeyCursor(client, bucket, prefix, parseStartAfterKey(), isRecursive, maxKeyCount + 1);
         KeyCursor.Entry entry;
         while ((entry = cursor.readEntry()) != null && entries.size() < maxKeyCount) {
+            XmlDocument.reserveEntry(exchange, entry.key());
             entries.add(entry.file() != null ? entry.file() : createDirectoryStatus(entry.key()));
         }
         return new ListingPage(entries, entry != null, true);

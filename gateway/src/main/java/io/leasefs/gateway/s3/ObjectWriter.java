@@ -1,5 +1,7 @@
 package io.leasefs.gateway.s3;
 
+import io.leasefs.protocol.error.PermissionDeniedException;
+import io.leasefs.protocol.wire.ObjectSource;
 import com.google.protobuf.ByteString;
 import io.leasefs.client.LeaseFsInputStream;
 import io.leasefs.client.LeaseFsOutputStream;
@@ -103,15 +105,25 @@ final class ObjectWriter {
     }
 
     /** Returns the error for a path that exists, although the request may not replace it. */
-    static S3Exception explainExistingPath(WriteRequest request, AlreadyExistsException error) {
+    static IOException explainExistingPath(WriteRequest request, AlreadyExistsException error) throws IOException {
         String message = error.getFailure().getMessage();
-        return request.access().getCanOverwrite()
-                        || !request.exchange().getHeaderList("If-None-Match").isEmpty()
-                ? new S3Exception(HttpStatus.PRECONDITION_FAILED_412, "PreconditionFailed", message)
-                : new S3Exception(
-                        HttpStatus.FORBIDDEN_403,
-                        "AccessDenied",
-                        message + ", and replacing it needs the write permission");
+        if (request.access().getCanOverwrite() || !request.exchange().getHeaderList("If-None-Match").isEmpty()) {
+            return new S3Exception(HttpStatus.PRECONDITION_FAILED_412, "PreconditionFailed", message);
+        }
+        try {
+            // The leader refuses the replacement that the request asks for, and records that in its audit log.
+            CreateFile replacement = new ObjectWriter(request, ObjectCreation.newBuilder()).creation.setOverwrite(true).build();
+            request.client().getUploadClient().createFile(replacement).abort();
+        } catch (PermissionDeniedException _) {
+            // The message below names the cause more exactly.
+        }
+        return new S3Exception(
+                HttpStatus.FORBIDDEN_403, "AccessDenied", message + ", and replacing it needs the write permission");
+    }
+
+    /** Makes the publication fail unless the copy's source is unchanged. */
+    void requireSource(ObjectSource.Builder source) {
+        creation.getObjectBuilder().setSource(source);
     }
 
     /** Stores the request's body, and answers the request. */

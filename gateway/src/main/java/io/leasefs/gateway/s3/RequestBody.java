@@ -139,10 +139,16 @@ final class RequestBody {
 
     /** Refuses a body above {@code maxLength} bytes. */
     byte[] readAllBytes(int maxLength) throws IOException {
+        return readAllBytes(maxLength, 0);
+    }
+
+    /** Like {@link #readAllBytes(int)}, but reserves {@code heapBytesPerByte} for each byte as it arrives. */
+    byte[] readAllBytes(int maxLength, int heapBytesPerByte) throws IOException {
         var output = new ByteArrayOutputStream();
         checkLength(declaredLength, maxLength);
         readBody(bytes -> {
             checkLength(receivedLength, maxLength);
+            request.exchange().reserveMemory((long) heapBytesPerByte * bytes.remaining());
             output.writeBytes(BufferUtil.toArray(bytes));
         });
         return output.toByteArray();

@@ -126,7 +126,7 @@ public final class S3Handler {
         String bucket = parts.size() > 1 ? parts.get(1) : "";
         if (path.equals("/")) {
             checkParameters(parameters, BUCKET_LIST_PARAMETER_NAMES);
-            listBuckets(redeemSignature(signature), parameters).sendDocument(exchange);
+            listBuckets(exchange, redeemSignature(signature), parameters).sendDocument(exchange);
         } else if ((parts.size() < 3 || parts.get(2).isEmpty()) && parameters.containsKey("location")) {
             checkParameters(parameters, Set.of("location"));
             openBucket(exchange, signature, bucket, true);
@@ -162,7 +162,7 @@ public final class S3Handler {
         }
     }
 
-    private XmlDocument listBuckets(RedeemedAccess access, Map<String, String> parameters) throws IOException {
+    private XmlDocument listBuckets(HttpExchange exchange, RedeemedAccess access, Map<String, String> parameters) throws IOException {
         Integer maxCount = parameters.containsKey("max-buckets")
                 ? Ints.tryParse(parameters.get("max-buckets"))
                 : Integer.valueOf(Integer.MAX_VALUE);
@@ -191,6 +191,7 @@ public final class S3Handler {
                 .closeElement()
                 .openElement("Buckets");
         for (String name : Iterables.limit(names, maxCount)) {
+            XmlDocument.reserveEntry(exchange, name);
             xml.openElement("Bucket")
                     .addElement("Name", name)
                     .addTime("CreationDate", timesByName.getOrDefault(name, 0L))
@@ -208,7 +209,7 @@ public final class S3Handler {
         boolean listsBucketDirectory = !parameters.getOrDefault("prefix", "").contains("/");
         LeaseFsClient client = openBucket(exchange, signature, bucket, listsBucketDirectory);
         XmlDocument listing = new ObjectListing(
-                        client, bucket, exchange.isHeadRequest() ? Map.of("max-keys", "0") : parameters, servesPrefixes)
+                        exchange, client, bucket, exchange.isHeadRequest() ? Map.of("max-keys", "0") : parameters, servesPrefixes)
                 .listObjects();
         // A bucket that was renamed meanwhile has looked empty, and a sync tool would delete its copy.
         openBucket(exchange, signature, bucket, listsBucketDirectory);

@@ -1,5 +1,6 @@
 package io.leasefs.gateway.s3;
 
+import java.util.concurrent.CountDownLatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -15,23 +16,34 @@ import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers a request whose work can outlast the timeouts of clients and proxies. As S3 does, it then sends status 200 and spaces,
- * and finally the result or an {@code Error} element.
+ * Answers a request whose transfer can outlast the timeouts of clients and proxies. As S3 does, it then sends status 200 and spaces,
+ * and finally the result or an {@code Error} element. Some clients ignore that element, so the connection is reset after it.
  */
 final class SlowResponse {
-    private static final Duration KEEPALIVE_INTERVAL = Duration.ofSeconds(5);
+    /** By default, the AWS SDK for C++ fails a request that receives less than one byte per second for 3 s. */
+    private static final Duration KEEPALIVE_INTERVAL = Duration.ofSeconds(1);
+
+    private static final int KEEPALIVE_BYTES = 16;
 
     interface Work {
-        /** Runs on another thread, and must not use the response. */
-        XmlDocument computeResult() throws IOException;
+        /**
+         * Runs on another thread, and must not use the response. It calls {@code onTransferStart} when the checks that precede its
+         * transfer have passed. Until then a failure has its own status, however long the checks take.
+         */
+        XmlDocument computeResult(Runnable onTransferStart) throws IOException;
     }
 
     private SlowResponse() {}
 
     static void sendResult(WriteRequest request, Work work) throws IOException {
-        var task = new FutureTask<>(work::computeResult);
-        Thread worker = Thread.ofVirtual().name("s3-copy").start(task);
+        var checksEnded = new CountDownLatch(1);
+        var task = new FutureTask<>(() -> work.computeResult(checksEnded::countDown));
+        Thread worker = Thread.ofVirtual().name("s3-copy").start(() -> {
+            task.run();
+            checksEnded.countDown();
+        });
         try {
+            Uninterruptibles.awaitUninterruptibly(checksEnded);
             XmlDocument result = pollResult(task);
             if (result != null) {
                 result.sendDocument(request.exchange());
@@ -50,14 +62,20 @@ final class SlowResponse {
         output.write(XmlDocument.DECLARATION.getBytes(UTF_8));
         XmlDocument result = null;
         while (result == null) {
-            output.write(' ');
+            output.write(" ".repeat(KEEPALIVE_BYTES).getBytes(UTF_8));
             try {
                 result = pollResult(task);
             } catch (IOException error) {
-                result = request.translateError(error).toDocument();
+                S3Exception failure = request.translateError(error);
+                writeRoot(failure.toDocument(), output);
+                throw failure;
             }
         }
-        output.write(result.finishDocument()
+        writeRoot(result, output);
+    }
+
+    private static void writeRoot(XmlDocument document, OutputStream output) throws IOException {
+        output.write(document.finishDocument()
                 .substring(XmlDocument.DECLARATION.length())
                 .getBytes(UTF_8));
     }

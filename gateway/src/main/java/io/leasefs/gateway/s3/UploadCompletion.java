@@ -28,6 +28,7 @@ import org.eclipse.jetty.http.HttpStatus;
  */
 final class UploadCompletion {
     private static final long MIN_PART_BYTES = 5 << 20;
+    private static final int PART_HEAP_BYTES = 400;
     private static final String CHECKSUM_ELEMENT_PREFIX = "Checksum";
 
     /** @param checksum the empty message if the request has none for this part */
@@ -46,7 +47,7 @@ final class UploadCompletion {
         Hasher hasher = Hashing.sha256().newHasher().putLong(uploadId);
         var body = new RequestBody(request, ObjectChecksum.getDefaultInstance());
         for (XmlElement element :
-                XmlElement.readDocument(body, "CompleteMultipartUpload").listChildren("Part")) {
+                XmlElement.readDocument(request.exchange(), body, "CompleteMultipartUpload").listChildren("Part")) {
             ListedPart part = parsePart(element);
             if (!listedParts.isEmpty() && part.number() <= listedParts.getLast().number()) {
                 throw S3Exception.createBadRequest(
@@ -63,13 +64,13 @@ final class UploadCompletion {
 
     static void completeUpload(WriteRequest request) throws IOException {
         var completion = new UploadCompletion(request);
-        SlowResponse.sendResult(request, () -> completion.describeObject(completion.completeOnce()));
+        SlowResponse.sendResult(request, onTransferStart -> completion.describeObject(completion.completeOnce(onTransferStart)));
     }
 
     /** A retry succeeds if an earlier attempt has made the present object, because that attempt's response may have been lost. */
-    private ObjectWriter.StoredObject completeOnce() throws IOException {
+    private ObjectWriter.StoredObject completeOnce(Runnable onTransferStart) throws IOException {
         try {
-            return copyParts();
+            return copyParts(onTransferStart);
         } catch (NotFoundException | HttpStatusException error) {
             InodeStatus status;
             try {
@@ -86,12 +87,13 @@ final class UploadCompletion {
         }
     }
 
-    private ObjectWriter.StoredObject copyParts() throws IOException {
+    private ObjectWriter.StoredObject copyParts(Runnable onTransferStart) throws IOException {
         var partsByNumber = new TreeMap<Integer, PartStatus>();
         PartPage page;
         do {
             page = MultipartOperations.fetchPartPage(
                     request, partsByNumber.isEmpty() ? 0 : partsByNumber.lastKey(), MultipartOperations.MAX_PAGE_SIZE);
+            request.exchange().reserveMemory((long) PART_HEAP_BYTES * page.getPartsCount());
             page.getPartsList().forEach(part -> partsByNumber.put(part.getPartNumber(), part));
         } while (page.getHasMore());
         List<PartStatus> parts = selectParts(partsByNumber);
@@ -102,6 +104,7 @@ final class UploadCompletion {
         ObjectAttributes.Builder attributes =
                 page.getUploadAttributes().toBuilder().clearChecksum().setCompletionHash(completionHash);
         return ObjectWriter.forObject(request, attributes, uploadId).storeContent(output -> {
+            onTransferStart.run();
             ObjectChecksum checksum = writeParts(parts, declaration, output);
             if (!expectedChecksum.getAlgorithm().isEmpty()
                     && !(expectedChecksum.getAlgorithm().equals(checksum.getAlgorithm())

@@ -1,5 +1,6 @@
 package io.leasefs.gateway.s3;
 
+import io.leasefs.http.HttpStatusException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
@@ -23,6 +24,11 @@ final class XmlDocument {
     /** The characters that a path may have, but XML 1.0 may not. */
     static final CharMatcher NONCHARACTERS = CharMatcher.anyOf("\ufffe\uffff");
 
+    private static final CharMatcher UNESCAPED = CharMatcher.inRange('-', '9')
+            .or(CharMatcher.inRange('A', 'Z'))
+            .or(CharMatcher.inRange('a', 'z'))
+            .precomputed();
+    private static final int ENTRY_HEAP_BYTES = 1500;
     private static final String NAMESPACE_ATTRIBUTE = " xmlns=\"http://s3.amazonaws.com/doc/2006-03-01/\"";
     private static final DateTimeFormatter TIME_FORMAT = DateTimeFormatter.ofPattern(
                     "uuuu-MM-dd'T'HH:mm:ss'.000Z'", Locale.ROOT)
@@ -37,6 +43,15 @@ final class XmlDocument {
                 .append(hasNamespace ? NAMESPACE_ATTRIBUTE : "")
                 .append('>');
         openElementNames.push(rootName);
+    }
+
+    /**
+     * Reserves the heap for a response's entry with {@code key}. A character takes up to 9 when it is escaped. The builder has up
+     * to 4 bytes for each of those, and the string and the body 3 more.
+     */
+    static void reserveEntry(HttpExchange exchange, String key) throws HttpStatusException {
+        int escapedCount = key.length() - UNESCAPED.countIn(key);
+        exchange.reserveMemory(ENTRY_HEAP_BYTES + 7L * (key.length() + 8L * escapedCount));
     }
 
     @CanIgnoreReturnValue

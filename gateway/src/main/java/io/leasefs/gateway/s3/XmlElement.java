@@ -1,5 +1,6 @@
 package io.leasefs.gateway.s3;
 
+import io.leasefs.http.HttpExchange;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
@@ -23,9 +24,19 @@ record XmlElement(String name, StringBuilder text, List<XmlElement> children) {
     private static final int MAX_ELEMENT_COUNT = 100_000;
     private static final int MAX_DEPTH = 4;
 
+    /** The growing buffer and its copy. */
+    private static final int BUFFER_HEAP_FACTOR = 3;
+
+    /** The decoded text, the parser's copy of it and the elements' texts, with two bytes per character. */
+    private static final int TEXT_HEAP_FACTOR = 12;
+
+    /** Also covers what the request derives from an element, such as an edit in flight. */
+    private static final int ELEMENT_HEAP_BYTES = 400;
+
     /** Reads {@code body}, whose root must be {@code rootName}. A document type declaration, and so any entity, is refused. */
-    static XmlElement readDocument(RequestBody body, String rootName) throws IOException {
-        byte[] bytes = body.readAllBytes(MAX_DOCUMENT_BYTES);
+    static XmlElement readDocument(HttpExchange exchange, RequestBody body, String rootName) throws IOException {
+        byte[] bytes = body.readAllBytes(MAX_DOCUMENT_BYTES, BUFFER_HEAP_FACTOR);
+        exchange.reserveMemory((long) TEXT_HEAP_FACTOR * bytes.length);
         XMLInputFactory factory = XMLInputFactory.newDefaultFactory();
         factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
         factory.setProperty(XMLInputFactory.IS_SUPPORTING_EXTERNAL_ENTITIES, false);
@@ -44,6 +55,7 @@ record XmlElement(String name, StringBuilder text, List<XmlElement> children) {
                             throw createMalformed("it has more than %d elements or %d levels"
                                     .formatted(MAX_ELEMENT_COUNT, MAX_DEPTH));
                         }
+                        exchange.reserveMemory(ELEMENT_HEAP_BYTES);
                         XmlElement element = createElement(reader.getLocalName());
                         openElements.element().children.add(element);
                         openElements.push(element);

@@ -60,7 +60,7 @@ public final class AccessFilter {
         this.auditor = auditor;
         this.readBatcher = readBatcher;
         this.connectionLimit = connectionLimit;
-        this.delegations = new Delegations(secrets, wallClock);
+        this.delegations = new Delegations(secrets, auditor, wallClock);
     }
 
     /** Answers a request that arrived on {@code connection} exactly once, inline or later. */
@@ -127,13 +127,20 @@ public final class AccessFilter {
                     ? addRefusal(confirmation.getFailure(), refusal)
                     : tryForwardRequest(connection, request, callback);
             if (finalFailure != null) {
-                TokenEntry token = authorizer.findToken(stateSupplier.get(), request.getToken());
-                if (token != null) {
-                    auditor.recordRefusal(stateSupplier.get(), token.record().getName(), request, finalFailure);
-                }
+                recordRefusal(request, finalFailure);
                 callback.accept(Responses.wrapFailure(finalFailure));
             }
         });
+    }
+
+    private void recordRefusal(MetadataRequest request, Failure failure) {
+        MetadataState state = stateSupplier.get();
+        TokenEntry token = Delegations.isDelegation(request.getToken())
+                ? delegations.findAuthenticSigner(state, request.getToken())
+                : authorizer.findToken(state, request.getToken());
+        if (token != null) {
+            auditor.recordRefusal(state, token.record().getName(), request, failure);
+        }
     }
 
     /** Forwards or answers the request and returns null, or returns a refusal that depends on the state. */

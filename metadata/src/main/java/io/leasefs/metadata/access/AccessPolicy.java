@@ -1,5 +1,6 @@
 package io.leasefs.metadata.access;
 
+import java.util.ArrayList;
 import static io.leasefs.protocol.security.Permission.ADMIN;
 import static io.leasefs.protocol.security.Permission.INGEST;
 import static io.leasefs.protocol.security.Permission.READ;
@@ -159,10 +160,14 @@ public final class AccessPolicy {
     private static List<Access> listCreationAccess(Access session, CreateFile create) {
         Access path =
                 new ToPath(create.getOverwrite() && !create.getReplaceManifest() ? WRITE : RECORD, create.getPath());
-        return create.hasFeedOwner()
-                ? List.of(
-                        session, path, new ToPath(RECORD, create.getFeedOwner().getName()))
-                : List.of(session, path);
+        var requirements = new ArrayList<>(List.of(session, path));
+        if (create.hasFeedOwner()) {
+            requirements.add(new ToPath(RECORD, create.getFeedOwner().getName()));
+        }
+        if (create.getObject().hasSource()) {
+            requirements.add(new ToPath(READ, create.getObject().getSource().getPath()));
+        }
+        return requirements;
     }
 
     private static Access getChunkListAccess(ListChunks request) {

@@ -1,5 +1,6 @@
 package io.leasefs.metadata.access;
 
+import io.leasefs.metadata.audit.Auditor;
 import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
 import com.google.protobuf.ByteString;
@@ -60,9 +61,11 @@ final class Delegations {
     private static final BaseEncoding LINK_ENCODING = BaseEncoding.base64Url().omitPadding();
 
     private final ClusterSecrets secrets;
+    private final Auditor auditor;
     private final LongSupplier wallClock;
 
-    Delegations(ClusterSecrets secrets, LongSupplier wallClock) {
+    Delegations(ClusterSecrets secrets, Auditor auditor, LongSupplier wallClock) {
+        this.auditor = auditor;
         this.secrets = secrets;
         this.wallClock = wallClock;
     }
@@ -163,9 +166,13 @@ final class Delegations {
                 !path.isRoot() && !(state.getNamespace().findPath(path.getPrefix(1)) instanceof DirectoryInode);
         if (request.kind() != SignedS3Request.Kind.READ) {
             if (!canWrite) {
-                throw LeaseFsException.create(
+                Failure refusal = LeaseFsException.createFailure(
                         ErrorCode.PERMISSION_DENIED,
                         "permission denied: these keys only read; `leasefs s3-credentials --write` prints keys that can write");
+                MetadataRequest.Builder edit = MetadataRequest.newBuilder();
+                edit.getEditBuilder().getObjectBuilder().setPath(path.toString());
+                auditor.recordRefusal(state, tokenName, edit.build(), refusal);
+                throw LeaseFsException.fromFailure(refusal);
             }
             boolean isOwnBucket = !path.isRoot()
                     && (token.coversAllPaths()
@@ -222,6 +229,15 @@ final class Delegations {
                     .getSecretHash();
         } catch (LeaseFsException error) {
             throw new IllegalArgumentException("the delegation was not authenticated", error);
+        }
+    }
+
+    /** Returns the token that has signed a delegation, or null unless the signature is valid. */
+    @Nullable TokenEntry findAuthenticSigner(MetadataState state, ByteString delegationBytes) {
+        try {
+            return verifySignature(state, parseDelegation(delegationBytes), true);
+        } catch (LeaseFsException _) {
+            return null;
         }
     }
 

@@ -1,5 +1,6 @@
 package io.leasefs.metadata.namespace;
 
+import io.leasefs.protocol.wire.ObjectSource;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.leasefs.metadata.wire.DirectoryAttributes;
@@ -95,6 +96,11 @@ public final class ObjectEditor {
                 object.getPartNumber(),
                 S3Names.MAX_PART_NUMBER);
         validateAttributes(object.getAttributes());
+        if (object.hasSource()) {
+            FileEditor.checkEdit(
+                    FilePath.parse(object.getSource().getPath()).toString().equals(object.getSource().getPath()),
+                    "the path of a copy's source must be normalized");
+        }
     }
 
     /** Checks a valid creation as its close will. */
@@ -145,7 +151,19 @@ public final class ObjectEditor {
         checkBucket(path);
         Namespace.Target target = namespace.findFileTarget(request);
         checkNotOpen(path, target.inode());
+        if (object.hasSource()) {
+            checkSource(object.getSource());
+        }
         return target;
+    }
+
+    private void checkSource(ObjectSource source) throws LeaseFsException {
+        FilePath path = FilePath.parse(source.getPath());
+        if (!(namespace.findPath(path) instanceof FileInode file)
+                || file.id() != source.getFileId()
+                || !(source.getIsPrefix() || (file.epoch() == source.getEpoch() && file.flushPoint() == source.getLength()))) {
+            throw LeaseFsException.create(ErrorCode.PRECONDITION_FAILED, "%s was replaced or modified", path);
+        }
     }
 
     /** Refuses at once what the completion would refuse after the transfer. */

@@ -91,8 +91,13 @@ public final class EmbeddedCluster implements AutoCloseable {
     /** Starts the chunk servers again, on new addresses, after the caller has closed them. */
     public void restartChunkServers() throws IOException {
         for (int index = 0; index < chunkServers.size(); index++) {
-            chunkServers.set(index, startChunkServer("chunk-" + (index + 1)));
+            restartChunkServer(index);
         }
+    }
+
+    /** The server at {@code index} must be closed. */
+    public void restartChunkServer(int index) throws IOException {
+        chunkServers.set(index, startChunkServer("chunk-" + (index + 1)));
     }
 
     public NodeCredentials loadCredentials(NodeRole role) throws IOException {
