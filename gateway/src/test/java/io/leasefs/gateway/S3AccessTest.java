@@ -34,7 +34,9 @@ class S3AccessTest extends S3TestCase {
 
         // The log keeps its order, so the line of this edit follows those of the refusals.
         gateway.client.renamePath(bucket + "/own/deleted", bucket + "/last", false);
-        waitUntil("the log has the rename", () -> !listAuditLines(bucket + "/last").isEmpty());
+        waitUntil(
+                "the log has the rename",
+                () -> !listAuditLines(bucket + "/last").isEmpty());
         List<String> lines = listAuditLines("\"token\":\"audited\"");
         assertThat(lines).hasSize(5).allMatch(line -> line.contains("permission_denied"));
         for (String key : List.of("/own/deleted", "/foreign", "/own/replaced", "/own/uploaded", "/own/read-only")) {
@@ -44,10 +46,12 @@ class S3AccessTest extends S3TestCase {
 
     @Test
     void listsForeignUploadsOnlyWithReadPermission() throws Exception {
-        String foreignUpload = "/own/a?uploadId=" + sendRequest("POST", "/own/a?uploads", "").getElement("UploadId");
+        String foreignUpload =
+                "/own/a?uploadId=" + sendRequest("POST", "/own/a?uploads", "").getElement("UploadId");
         assertOutcome("ok", "PUT", foreignUpload + "&partNumber=1", "secret");
         useToken("recorder", Permission.RECORD);
-        String ownUpload = "/own/b?uploadId=" + sendRequest("POST", "/own/b?uploads", "").getElement("UploadId");
+        String ownUpload =
+                "/own/b?uploadId=" + sendRequest("POST", "/own/b?uploads", "").getElement("UploadId");
 
         Reply listing = sendRequest("GET", "?max-uploads=1&prefix=own%2F&uploads", "");
 
@@ -62,8 +66,8 @@ class S3AccessTest extends S3TestCase {
     }
 
     private LeaseFsClient useToken(String name, Permission... permissions) throws IOException {
-        LeaseFsClient client =
-                gateway.client.withToken(gateway.client.createToken(name, Set.of(permissions), List.of(bucket + "/own")));
+        LeaseFsClient client = gateway.client.withToken(
+                gateway.client.createToken(name, Set.of(permissions), List.of(bucket + "/own")));
         keys = new ObjectClient(client).getWriteCredentials();
         return client;
     }
@@ -72,7 +76,9 @@ class S3AccessTest extends S3TestCase {
         var lines = new ArrayList<String>();
         try (Stream<Path> files = Files.list(gateway.cluster.getDirectory().resolve("metadata-1/audit"))) {
             for (Path file : files.toList()) {
-                Files.readAllLines(file).stream().filter(line -> line.contains(text)).forEach(lines::add);
+                Files.readAllLines(file).stream()
+                        .filter(line -> line.contains(text))
+                        .forEach(lines::add);
             }
         }
         return lines;

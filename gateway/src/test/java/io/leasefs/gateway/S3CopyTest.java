@@ -17,7 +17,8 @@ class S3CopyTest extends S3TestCase {
     void decodesPlusOfSourceAsSpace() throws Exception {
         assertOutcome("ok", "PUT", "/gate%201", "space");
         assertOutcome("ok", "PUT", "/gate%2B1", "plus");
-        String upload = "/part?uploadId=" + sendRequest("POST", "/part?uploads", "").getElement("UploadId");
+        String upload =
+                "/part?uploadId=" + sendRequest("POST", "/part?uploads", "").getElement("UploadId");
 
         assertOutcome("ok", "PUT", "/a", "", "x-amz-copy-source", bucket + "/gate+1");
         assertOutcome("ok", "PUT", "/b", "", "x-amz-copy-source", bucket + "/gate%2B1");
@@ -42,7 +43,8 @@ class S3CopyTest extends S3TestCase {
     void metadataUpdateKeepsLaterDeletion() throws Exception {
         assertOutcome("ok", "PUT", "/a", "old");
 
-        runBesideRefusedCopy("/a", () -> assertOutcome("ok", "DELETE", "/a", ""), "x-amz-metadata-directive", "REPLACE");
+        runBesideRefusedCopy(
+                "/a", () -> assertOutcome("ok", "DELETE", "/a", ""), "x-amz-metadata-directive", "REPLACE");
 
         assertOutcome("NoSuchKey", "GET", "/a", "");
     }
@@ -75,7 +77,8 @@ class S3CopyTest extends S3TestCase {
     @Test
     void completionThatFailsAfterItsStatusEndsWithoutItsLastChunk() throws Exception {
         String upload = "/a?uploadId=" + sendRequest("POST", "/a?uploads", "").getElement("UploadId");
-        String parts = formatParts(1, sendRequest("PUT", upload + "&partNumber=1", "part").getHeader("ETag"));
+        String parts = formatParts(
+                1, sendRequest("PUT", upload + "&partNumber=1", "part").getHeader("ETag"));
 
         try (InputStream body = startBlockedRequest("POST", upload, parts, "if-none-match", "*")) {
             try {
@@ -87,6 +90,30 @@ class S3CopyTest extends S3TestCase {
             assertThatThrownBy(body::readAllBytes).isInstanceOf(IOException.class);
         }
         assertOutcome("PreconditionFailed", "POST", upload, parts, "if-none-match", "*");
+    }
+
+    @Test
+    void awsSdkGetsTheCodeOfLateFailure() throws Exception {
+        String tag = sendRequest("PUT", "/a", "old").getHeader("ETag");
+
+        try (InputStream body = startBlockedRequest(
+                "PUT",
+                "/b",
+                "",
+                "x-amz-copy-source",
+                bucket + "/a",
+                "x-amz-copy-source-if-match",
+                tag,
+                "amz-sdk-invocation-id",
+                "1")) {
+            try {
+                assertOutcome("ok", "DELETE", "/a", "");
+            } finally {
+                gateway.cluster.restartChunkServer(0);
+            }
+
+            assertThat(new String(body.readAllBytes(), UTF_8)).contains("<Error><Code>PreconditionFailed<");
+        }
     }
 
     /** At one byte per second, the lowest rate that the AWS SDK for C++ accepts, these bytes would outlast the flush's timeout. */
@@ -107,9 +134,10 @@ class S3CopyTest extends S3TestCase {
     }
 
     /** Runs {@code change} while a copy of the key "a" to {@code targetKey} waits, and asserts that the copy then fails. */
-    private void runBesideRefusedCopy(String targetKey, Change change, String headerName, String headerValue) throws Exception {
-        try (InputStream body =
-                startBlockedRequest("PUT", targetKey, "", "x-amz-copy-source", bucket + "/a", headerName, headerValue)) {
+    private void runBesideRefusedCopy(String targetKey, Change change, String headerName, String headerValue)
+            throws Exception {
+        try (InputStream body = startBlockedRequest(
+                "PUT", targetKey, "", "x-amz-copy-source", bucket + "/a", headerName, headerValue)) {
             try {
                 change.applyChange();
             } finally {
@@ -121,10 +149,14 @@ class S3CopyTest extends S3TestCase {
     }
 
     /** Returns the response's body once its status 200 has arrived. The request waits until the first chunk server restarts. */
-    private InputStream startBlockedRequest(String method, String target, String body, String... headers) throws Exception {
+    private InputStream startBlockedRequest(String method, String target, String body, String... headers)
+            throws Exception {
         gateway.cluster.getChunkServers().getFirst().close();
         HttpResponse<InputStream> response = gateway.http.send(
-                signRequest(method, target, headers).builder().method(method, HttpRequest.BodyPublishers.ofString(body)).build(),
+                signRequest(method, target, headers)
+                        .builder()
+                        .method(method, HttpRequest.BodyPublishers.ofString(body))
+                        .build(),
                 HttpResponse.BodyHandlers.ofInputStream());
         assertThat(response.statusCode()).isEqualTo(200);
         return response.body();

@@ -3,8 +3,8 @@ package io.leasefs.gateway;
 import static io.leasefs.testkit.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leasefs.protocol.wire.ObjectEdit;
 import io.leasefs.client.ObjectClient;
+import io.leasefs.protocol.wire.ObjectEdit;
 import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.util.ArrayList;
@@ -50,7 +50,9 @@ class S3MemoryTest extends S3TestCase {
                 connection.close();
             }
         }
-        waitUntil("the memory is free", () -> sendRequest("GET", "?delimiter=%2F", "").status() == 200);
+        waitUntil(
+                "the memory is free",
+                () -> sendRequest("GET", "?delimiter=%2F", "").status() == 200);
         waitUntil("a large body fits", () -> {
             try {
                 return sendRequest("POST", "?delete", largeDeletion).status() == 200;
@@ -62,7 +64,8 @@ class S3MemoryTest extends S3TestCase {
 
     private void sendIncompleteBody(RawConnection connection, int sentBytes) throws IOException {
         HttpRequest request = signRequest("POST", "?delete").builder().build();
-        var head = new StringBuilder("POST %s?delete HTTP/1.1\r\nHost: %s\r\nContent-Length: %d\r\n".formatted(bucket, address, BODY_BYTES));
+        var head = new StringBuilder(
+                "POST %s?delete HTTP/1.1\r\nHost: %s\r\nContent-Length: %d\r\n".formatted(bucket, address, BODY_BYTES));
         request.headers().map().forEach((name, values) -> head.append(name + ": " + values.getFirst() + "\r\n"));
         connection.writeText(head + "\r\n");
         try {

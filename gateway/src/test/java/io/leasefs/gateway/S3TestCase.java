@@ -4,30 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ascii;
-import com.google.common.hash.Hashing;
-import com.google.common.io.BaseEncoding;
-import com.google.common.primitives.Ints;
-import io.leasefs.client.FileStatus;
-import io.leasefs.client.LeaseFsOutputStream;
 import io.leasefs.client.ObjectClient;
-import io.leasefs.protocol.S3Names;
-import io.leasefs.protocol.security.Permission;
-import io.leasefs.protocol.security.Token;
-import io.leasefs.protocol.wire.DeletionCause;
 import io.leasefs.protocol.wire.S3Credentials;
-import io.leasefs.protocol.wire.TrashEntryStatus;
 import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.HashMap;
-import java.util.HexFormat;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 
 /** Sends signed S3 requests to a bucket that has the test's name. */

@@ -3,7 +3,6 @@ package io.leasefs.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.base.Ascii;
 import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
 import com.google.common.primitives.Ints;
@@ -14,21 +13,14 @@ import io.leasefs.protocol.S3Names;
 import io.leasefs.protocol.security.Permission;
 import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.DeletionCause;
-import io.leasefs.protocol.wire.S3Credentials;
 import io.leasefs.protocol.wire.TrashEntryStatus;
-import java.io.IOException;
 import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInfo;
 
 /** S3's writes on an embedded cluster with two gateways. {@code S3Test} uses real clients. */
 class S3WriteTest extends S3TestCase {

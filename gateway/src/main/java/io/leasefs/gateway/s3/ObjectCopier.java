@@ -1,7 +1,5 @@
 package io.leasefs.gateway.s3;
 
-import io.leasefs.protocol.wire.ObjectSource;
-import java.net.URLDecoder;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -15,13 +13,14 @@ import io.leasefs.http.HttpExchange;
 import io.leasefs.http.RequestConditions;
 import io.leasefs.http.Validators;
 import io.leasefs.protocol.FilePath;
-import io.leasefs.protocol.S3Names;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.error.NotFoundException;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.ObjectAttributes;
 import io.leasefs.protocol.wire.ObjectChecksum;
+import io.leasefs.protocol.wire.ObjectSource;
 import java.io.IOException;
+import java.net.URLDecoder;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -84,14 +83,16 @@ final class ObjectCopier {
                             .setFileId(version.fileId())
                             .setEpoch(version.writerEpoch())
                             .setLength(length)
-                            .setIsPrefix(!isInPlace && ObjectClient.getStatusAtOpen(input).getIsOpen()));
+                            .setIsPrefix(!isInPlace
+                                    && ObjectClient.getStatusAtOpen(input).getIsOpen()));
                 }
                 return copyRange(
                         input,
                         length,
                         writer,
                         algorithmName.isEmpty() ? sourceAttributes.getChecksum().getAlgorithm() : algorithmName,
-                        "CopyObjectResult", onTransferStart);
+                        "CopyObjectResult",
+                        onTransferStart);
             }
         });
     }
@@ -116,7 +117,13 @@ final class ObjectCopier {
                             "InvalidRange", "the range ends beyond the source's length " + version.length());
                 }
                 input.seek(hasRange ? Long.parseLong(range.group(1)) : 0);
-                return copyRange(input, endOffset - input.getPosition(), writer, algorithmName, "CopyPartResult", onTransferStart);
+                return copyRange(
+                        input,
+                        endOffset - input.getPosition(),
+                        writer,
+                        algorithmName,
+                        "CopyPartResult",
+                        onTransferStart);
             }
         });
     }
@@ -137,7 +144,12 @@ final class ObjectCopier {
     }
 
     private XmlDocument copyRange(
-            LeaseFsInputStream input, long length, ObjectWriter writer, String algorithmName, String rootName, Runnable onTransferStart)
+            LeaseFsInputStream input,
+            long length,
+            ObjectWriter writer,
+            String algorithmName,
+            String rootName,
+            Runnable onTransferStart)
             throws IOException {
         ChecksumAlgorithm algorithm = ChecksumAlgorithm.parseOptionalName(algorithmName);
         List<ChecksumAlgorithm.Digest> digests = algorithm == null ? List.of() : List.of(algorithm.createDigest());
@@ -156,7 +168,8 @@ final class ObjectCopier {
             });
         } catch (LeaseFsException error) {
             // A request without a condition succeeds when its client repeats it.
-            boolean hasConditions = hasSourceConditions() || new RequestConditions(request.exchange()).hasEditConditions();
+            boolean hasConditions =
+                    hasSourceConditions() || new RequestConditions(request.exchange()).hasEditConditions();
             throw error.getCode() == ErrorCode.PRECONDITION_FAILED && !hasConditions ? createChangedSource() : error;
         }
         XmlDocument xml = new XmlDocument(rootName, true)

@@ -1,6 +1,5 @@
 package io.leasefs.gateway.s3;
 
-import io.leasefs.http.HttpExchange;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.primitives.Longs;
@@ -9,6 +8,7 @@ import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.ListingPage;
 import io.leasefs.client.ResolvedListing;
 import io.leasefs.http.FileVersion;
+import io.leasefs.http.HttpExchange;
 import io.leasefs.protocol.S3Names;
 import io.leasefs.protocol.Utf8Order;
 import io.leasefs.protocol.error.LeaseFsException;
@@ -21,7 +21,12 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Answers ListObjectsV2, ListObjects, which rclone uses by default, and ListObjectVersions, with one version per key. */
-record ObjectListing(HttpExchange exchange, LeaseFsClient client, String bucket, Map<String, String> parameters, boolean servesPrefixes) {
+record ObjectListing(
+        HttpExchange exchange,
+        LeaseFsClient client,
+        String bucket,
+        Map<String, String> parameters,
+        boolean servesPrefixes) {
     static final ImmutableSet<String> PARAMETER_NAMES = ImmutableSet.of(
             "list-type",
             "prefix",

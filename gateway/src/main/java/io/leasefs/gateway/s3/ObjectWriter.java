@@ -1,7 +1,5 @@
 package io.leasefs.gateway.s3;
 
-import io.leasefs.protocol.error.PermissionDeniedException;
-import io.leasefs.protocol.wire.ObjectSource;
 import com.google.protobuf.ByteString;
 import io.leasefs.client.LeaseFsInputStream;
 import io.leasefs.client.LeaseFsOutputStream;
@@ -15,12 +13,14 @@ import io.leasefs.protocol.Manifests;
 import io.leasefs.protocol.error.AlreadyExistsException;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.error.NotFoundException;
+import io.leasefs.protocol.error.PermissionDeniedException;
 import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.ObjectAttributes;
 import io.leasefs.protocol.wire.ObjectChecksum;
 import io.leasefs.protocol.wire.ObjectCreation;
 import io.leasefs.protocol.wire.ObjectEdit;
+import io.leasefs.protocol.wire.ObjectSource;
 import io.leasefs.protocol.wire.Precondition;
 import io.leasefs.protocol.wire.SetObjectChecksum;
 import java.io.EOFException;
@@ -107,12 +107,16 @@ final class ObjectWriter {
     /** Returns the error for a path that exists, although the request may not replace it. */
     static IOException explainExistingPath(WriteRequest request, AlreadyExistsException error) throws IOException {
         String message = error.getFailure().getMessage();
-        if (request.access().getCanOverwrite() || !request.exchange().getHeaderList("If-None-Match").isEmpty()) {
+        if (request.access().getCanOverwrite()
+                || !request.exchange().getHeaderList("If-None-Match").isEmpty()) {
             return new S3Exception(HttpStatus.PRECONDITION_FAILED_412, "PreconditionFailed", message);
         }
         try {
             // The leader refuses the replacement that the request asks for, and records that in its audit log.
-            CreateFile replacement = new ObjectWriter(request, ObjectCreation.newBuilder()).creation.setOverwrite(true).build();
+            CreateFile replacement = new ObjectWriter(request, ObjectCreation.newBuilder())
+                    .creation
+                    .setOverwrite(true)
+                    .build();
             request.client().getUploadClient().createFile(replacement).abort();
         } catch (PermissionDeniedException _) {
             // The message below names the cause more exactly.

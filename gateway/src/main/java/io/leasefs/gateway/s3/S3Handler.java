@@ -162,7 +162,8 @@ public final class S3Handler {
         }
     }
 
-    private XmlDocument listBuckets(HttpExchange exchange, RedeemedAccess access, Map<String, String> parameters) throws IOException {
+    private XmlDocument listBuckets(HttpExchange exchange, RedeemedAccess access, Map<String, String> parameters)
+            throws IOException {
         Integer maxCount = parameters.containsKey("max-buckets")
                 ? Ints.tryParse(parameters.get("max-buckets"))
                 : Integer.valueOf(Integer.MAX_VALUE);
@@ -209,7 +210,11 @@ public final class S3Handler {
         boolean listsBucketDirectory = !parameters.getOrDefault("prefix", "").contains("/");
         LeaseFsClient client = openBucket(exchange, signature, bucket, listsBucketDirectory);
         XmlDocument listing = new ObjectListing(
-                        exchange, client, bucket, exchange.isHeadRequest() ? Map.of("max-keys", "0") : parameters, servesPrefixes)
+                        exchange,
+                        client,
+                        bucket,
+                        exchange.isHeadRequest() ? Map.of("max-keys", "0") : parameters,
+                        servesPrefixes)
                 .listObjects();
         // A bucket that was renamed meanwhile has looked empty, and a sync tool would delete its copy.
         openBucket(exchange, signature, bucket, listsBucketDirectory);

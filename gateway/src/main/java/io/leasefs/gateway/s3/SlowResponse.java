@@ -1,6 +1,5 @@
 package io.leasefs.gateway.s3;
 
-import java.util.concurrent.CountDownLatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -17,13 +17,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Answers a request whose transfer can outlast the timeouts of clients and proxies. As S3 does, it then sends status 200 and spaces,
- * and finally the result or an {@code Error} element. Some clients ignore that element, so the connection is reset after it.
+ * and finally the result or an {@code Error} element. AWS's SDKs report that element. Some other clients ignore it, so
+ * their connection is reset after it.
  */
 final class SlowResponse {
     /** By default, the AWS SDK for C++ fails a request that receives less than one byte per second for 3 s. */
     private static final Duration KEEPALIVE_INTERVAL = Duration.ofSeconds(1);
 
     private static final int KEEPALIVE_BYTES = 16;
+    private static final String AWS_SDK_HEADER = "amz-sdk-invocation-id";
 
     interface Work {
         /**
@@ -68,7 +70,10 @@ final class SlowResponse {
             } catch (IOException error) {
                 S3Exception failure = request.translateError(error);
                 writeRoot(failure.toDocument(), output);
-                throw failure;
+                if (request.exchange().getHeader(AWS_SDK_HEADER).isEmpty()) {
+                    throw failure;
+                }
+                return;
             }
         }
         writeRoot(result, output);

@@ -46,8 +46,8 @@ final class UploadCompletion {
         expectedChecksum = request.parseChecksumHeader();
         Hasher hasher = Hashing.sha256().newHasher().putLong(uploadId);
         var body = new RequestBody(request, ObjectChecksum.getDefaultInstance());
-        for (XmlElement element :
-                XmlElement.readDocument(request.exchange(), body, "CompleteMultipartUpload").listChildren("Part")) {
+        for (XmlElement element : XmlElement.readDocument(request.exchange(), body, "CompleteMultipartUpload")
+                .listChildren("Part")) {
             ListedPart part = parsePart(element);
             if (!listedParts.isEmpty() && part.number() <= listedParts.getLast().number()) {
                 throw S3Exception.createBadRequest(
@@ -64,7 +64,8 @@ final class UploadCompletion {
 
     static void completeUpload(WriteRequest request) throws IOException {
         var completion = new UploadCompletion(request);
-        SlowResponse.sendResult(request, onTransferStart -> completion.describeObject(completion.completeOnce(onTransferStart)));
+        SlowResponse.sendResult(
+                request, onTransferStart -> completion.describeObject(completion.completeOnce(onTransferStart)));
     }
 
     /** A retry succeeds if an earlier attempt has made the present object, because that attempt's response may have been lost. */

@@ -1,6 +1,5 @@
 package io.leasefs.gateway.s3;
 
-import io.leasefs.http.HttpStatusException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
@@ -8,6 +7,7 @@ import com.google.common.collect.Lists;
 import com.google.common.xml.XmlEscapers;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.leasefs.http.HttpExchange;
+import io.leasefs.http.HttpStatusException;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.ZoneOffset;

@@ -1,9 +1,9 @@
 package io.leasefs.gateway.s3;
 
-import io.leasefs.http.HttpExchange;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
+import io.leasefs.http.HttpExchange;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.ByteBuffer;

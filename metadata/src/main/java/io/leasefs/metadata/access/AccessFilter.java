@@ -1,10 +1,12 @@
 package io.leasefs.metadata.access;
 
+import com.google.protobuf.ByteString;
 import io.leasefs.metadata.audit.Auditor;
 import io.leasefs.metadata.log.ReadBatcher;
 import io.leasefs.metadata.log.Responses;
 import io.leasefs.metadata.namespace.FeedDirectories;
 import io.leasefs.metadata.namespace.MetadataState;
+import io.leasefs.metadata.namespace.MultipartUploads;
 import io.leasefs.metadata.namespace.TokenTable.TokenEntry;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.Connection;
@@ -183,6 +185,12 @@ public final class AccessFilter {
                     connection,
                     request,
                     response -> callback.accept(response.hasFailure() ? response : listQuotas(token, request)));
+        } else if (request.hasListMultipartUploads() || request.hasListParts()) {
+            requestHandler.handleRequest(
+                    connection,
+                    request,
+                    response ->
+                            callback.accept(response.hasFailure() ? response : listMultipartUploads(token, request)));
         } else if (request.hasAdmin()) {
             requestHandler.handleRequest(
                     connection,
@@ -214,6 +222,20 @@ public final class AccessFilter {
                         .getQuotas()
                         .listQuotas(request.getListQuotasAfterDirectoryId(), token))
                 .build());
+    }
+
+    /** Without the read permission, a token learns only of its own uploads. */
+    private MetadataResponse listMultipartUploads(TokenEntry token, MetadataRequest request) {
+        MultipartUploads uploads = stateSupplier.get().getNamespace().getMultipartUploads();
+        ByteString ownerTokenHash =
+                Permission.READ.isHeldBy(token.record()) ? null : token.record().getSecretHash();
+        MetadataResponse.Builder response = MetadataResponse.newBuilder();
+        return Responses.computeResponse(() -> request.hasListParts()
+                ? response.setPartPage(uploads.listParts(request.getListParts(), ownerTokenHash))
+                        .build()
+                : response.setMultipartUploadPage(
+                                uploads.listUploads(request.getListMultipartUploads(), ownerTokenHash))
+                        .build());
     }
 
     private MetadataResponse createCredentials(TokenEntry token, MetadataRequest request) {

@@ -1,6 +1,5 @@
 package io.leasefs.metadata.access;
 
-import java.util.ArrayList;
 import static io.leasefs.protocol.security.Permission.ADMIN;
 import static io.leasefs.protocol.security.Permission.INGEST;
 import static io.leasefs.protocol.security.Permission.READ;
@@ -25,6 +24,7 @@ import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.ListChunks;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.ObjectEdit;
+import java.util.ArrayList;
 import java.util.List;
 
 /**

@@ -1,10 +1,10 @@
 package io.leasefs.metadata.access;
 
-import io.leasefs.metadata.audit.Auditor;
 import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.leasefs.metadata.audit.Auditor;
 import io.leasefs.metadata.namespace.DirectoryInode;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.MetadataState;
@@ -233,7 +233,8 @@ final class Delegations {
     }
 
     /** Returns the token that has signed a delegation, or null unless the signature is valid. */
-    @Nullable TokenEntry findAuthenticSigner(MetadataState state, ByteString delegationBytes) {
+    @Nullable
+    TokenEntry findAuthenticSigner(MetadataState state, ByteString delegationBytes) {
         try {
             return verifySignature(state, parseDelegation(delegationBytes), true);
         } catch (LeaseFsException _) {

@@ -1,8 +1,10 @@
 package io.leasefs.metadata.namespace;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Strings;
+import com.google.protobuf.ByteString;
 import io.leasefs.metadata.wire.DirectoryAttributes;
 import io.leasefs.metadata.wire.MultipartUploadRecord;
 import io.leasefs.protocol.FilePath;
@@ -22,19 +24,28 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The multipart uploads of the S3 API. Each is a directory without a parent, whose files are its parts, so repair and images
- * treat a part like any file, and no path reaches it. The indexes by path and by age are derived from the inodes.
+ * treat a part like any file, and no path reaches it. The indexes by path, by owner and by age are derived from the inodes.
  */
 public final class MultipartUploads {
     private static final int MAX_PAGE_SIZE = 1000;
     private static final int MAX_PAGE_BYTES = 256 << 10;
     private static final int MAX_EXPIRIES_PER_EDIT = 256;
 
-    private record PathKey(String path, long uploadId) {}
+    private record PathKey(String path, long uploadId, ByteString ownerTokenHash) {
+        static final Comparator<PathKey> PATH_ORDER =
+                Comparator.comparing(PathKey::path, Utf8Order::compareStrings).thenComparingLong(PathKey::uploadId);
+
+        PathKey(DirectoryInode upload) {
+            this(upload.name(), upload.id(), getRecord(upload).getOwnerTokenHash());
+        }
+    }
 
     private record ActivityKey(long clockMillis, long uploadId) {}
 
-    private final TreeSet<PathKey> pathKeys = new TreeSet<>(
-            Comparator.comparing(PathKey::path, Utf8Order::compareStrings).thenComparingLong(PathKey::uploadId));
+    private final TreeSet<PathKey> pathKeys = new TreeSet<>(PathKey.PATH_ORDER);
+    private final TreeSet<PathKey> ownerKeys =
+            new TreeSet<>(Comparator.comparing(PathKey::ownerTokenHash, ByteString.unsignedLexicographicalComparator())
+                    .thenComparing(PathKey.PATH_ORDER));
     private final TreeSet<ActivityKey> activityKeys =
             new TreeSet<>(Comparator.comparingLong(ActivityKey::clockMillis).thenComparingLong(ActivityKey::uploadId));
     private final Namespace namespace;
@@ -55,15 +66,18 @@ public final class MultipartUploads {
         return !activityKeys.isEmpty() && activityKeys.first().clockMillis() < clockMillis;
     }
 
-    public MultipartUploadPage listUploads(ListMultipartUploads request) {
+    /** Unless {@code ownerTokenHash} is null, lists only the uploads of that token. */
+    public MultipartUploadPage listUploads(ListMultipartUploads request, @Nullable ByteString ownerTokenHash) {
+        ByteString startHash = requireNonNullElse(ownerTokenHash, ByteString.EMPTY);
         String prefix = request.getPathPrefix();
         PathKey position = Utf8Order.compareStrings(request.getStartAfterPath(), prefix) < 0
-                ? new PathKey(prefix, 0)
-                : new PathKey(request.getStartAfterPath(), request.getStartAfterUploadId());
+                ? new PathKey(prefix, 0, startHash)
+                : new PathKey(request.getStartAfterPath(), request.getStartAfterUploadId(), startHash);
         MultipartUploadPage.Builder page = MultipartUploadPage.newBuilder();
         int pageBytes = 0;
-        for (PathKey key : pathKeys.tailSet(position, false)) {
-            if (!key.path().startsWith(prefix)) {
+        for (PathKey key : (ownerTokenHash == null ? pathKeys : ownerKeys).tailSet(position, false)) {
+            if (!key.path().startsWith(prefix)
+                    || (ownerTokenHash != null && !ownerTokenHash.equals(key.ownerTokenHash()))) {
                 break;
             }
             if (page.getUploadsCount() >= Math.min(request.getMaxUploadCount(), MAX_PAGE_SIZE)
@@ -80,8 +94,12 @@ public final class MultipartUploads {
         return page.build();
     }
 
-    public PartPage listParts(ListParts request) throws LeaseFsException {
+    /** Unless {@code ownerTokenHash} is null, that token must have started the upload. */
+    public PartPage listParts(ListParts request, @Nullable ByteString ownerTokenHash) throws LeaseFsException {
         DirectoryInode upload = resolveUpload(FilePath.parse(request.getPath()), request.getUploadId());
+        if (ownerTokenHash != null) {
+            checkOwner(upload, ownerTokenHash);
+        }
         PartPage.Builder page =
                 PartPage.newBuilder().setUploadAttributes(getRecord(upload).getAttributes());
         LongIterator partIds = upload.iterateChildIdsAfter(formatPartName(request.getStartAfterPartNumber()));
@@ -111,10 +129,21 @@ public final class MultipartUploads {
         return upload;
     }
 
+    static void checkOwner(DirectoryInode upload, ByteString tokenHash) throws LeaseFsException {
+        if (!getRecord(upload).getOwnerTokenHash().equals(tokenHash)) {
+            throw LeaseFsException.create(
+                    ErrorCode.PERMISSION_DENIED,
+                    "permission denied: another token started the upload of %s",
+                    upload.name());
+        }
+    }
+
     /** Stores and indexes an upload that is not indexed. */
     void addUpload(DirectoryInode upload) {
         namespace.putInode(upload);
-        pathKeys.add(new PathKey(upload.name(), upload.id()));
+        var key = new PathKey(upload);
+        pathKeys.add(key);
+        ownerKeys.add(key);
         activityKeys.add(getActivityKey(upload));
     }
 
@@ -141,7 +170,9 @@ public final class MultipartUploads {
 
     void removeUpload(long uploadId) {
         DirectoryInode upload = namespace.getDirectory(uploadId);
-        pathKeys.remove(new PathKey(upload.name(), uploadId));
+        var key = new PathKey(upload);
+        pathKeys.remove(key);
+        ownerKeys.remove(key);
         activityKeys.remove(getActivityKey(upload));
         namespace.discardInode(upload.withAttributes(DirectoryAttributes.getDefaultInstance()));
     }

@@ -1,6 +1,5 @@
 package io.leasefs.metadata.namespace;
 
-import io.leasefs.protocol.wire.ObjectSource;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.leasefs.metadata.wire.DirectoryAttributes;
@@ -18,6 +17,7 @@ import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.ObjectAttributes;
 import io.leasefs.protocol.wire.ObjectCreation;
 import io.leasefs.protocol.wire.ObjectEdit;
+import io.leasefs.protocol.wire.ObjectSource;
 import io.leasefs.protocol.wire.SetObjectChecksum;
 import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
@@ -98,7 +98,9 @@ public final class ObjectEditor {
         validateAttributes(object.getAttributes());
         if (object.hasSource()) {
             FileEditor.checkEdit(
-                    FilePath.parse(object.getSource().getPath()).toString().equals(object.getSource().getPath()),
+                    FilePath.parse(object.getSource().getPath())
+                            .toString()
+                            .equals(object.getSource().getPath()),
                     "the path of a copy's source must be normalized");
         }
     }
@@ -161,7 +163,8 @@ public final class ObjectEditor {
         FilePath path = FilePath.parse(source.getPath());
         if (!(namespace.findPath(path) instanceof FileInode file)
                 || file.id() != source.getFileId()
-                || !(source.getIsPrefix() || (file.epoch() == source.getEpoch() && file.flushPoint() == source.getLength()))) {
+                || !(source.getIsPrefix()
+                        || (file.epoch() == source.getEpoch() && file.flushPoint() == source.getLength()))) {
             throw LeaseFsException.create(ErrorCode.PRECONDITION_FAILED, "%s was replaced or modified", path);
         }
     }
@@ -329,12 +332,7 @@ public final class ObjectEditor {
     }
 
     private void checkOwner(long sessionId, DirectoryInode upload) throws LeaseFsException {
-        if (!MultipartUploads.getRecord(upload).getOwnerTokenHash().equals(sessions.getOwnerTokenHash(sessionId))) {
-            throw LeaseFsException.create(
-                    ErrorCode.PERMISSION_DENIED,
-                    "permission denied: another token started the upload of %s",
-                    upload.name());
-        }
+        MultipartUploads.checkOwner(upload, sessions.getOwnerTokenHash(sessionId));
     }
 
     private static void checkNotOpen(FilePath path, @Nullable Inode inode) throws LeaseFsException {

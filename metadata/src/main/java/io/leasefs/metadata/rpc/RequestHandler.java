@@ -163,20 +163,10 @@ final class RequestHandler {
                         response -> response.setHoldPage(
                                 state.getNamespace().getHolds().listHolds(request.getListHoldsAfterInodeId())));
             // The access filter, which knows the token, adds the page.
-            case LIST_FEED_DIRECTORIES, LIST_QUOTAS_AFTER_DIRECTORY_ID -> answerRead(caller, response -> response);
+            case LIST_FEED_DIRECTORIES, LIST_QUOTAS_AFTER_DIRECTORY_ID, LIST_MULTIPART_UPLOADS, LIST_PARTS ->
+                answerRead(caller, response -> response);
             case LIST_CHANGES ->
                 runAfterBarrier(caller, () -> watchers.handleRequest(connection, request.getListChanges(), callback));
-            case LIST_MULTIPART_UPLOADS ->
-                answerRead(
-                        caller,
-                        response -> response.setMultipartUploadPage(state.getNamespace()
-                                .getMultipartUploads()
-                                .listUploads(request.getListMultipartUploads())));
-            case LIST_PARTS ->
-                answerRead(
-                        caller,
-                        response -> response.setPartPage(
-                                state.getNamespace().getMultipartUploads().listParts(request.getListParts())));
             case CREATE_READ_LINK, GET_S3_CREDENTIALS, GET_S3_WRITE_CREDENTIALS -> prepareSigning(caller);
             case GET_STATUS, REDEEM_READ_LINK, REDEEM_S3_SIGNATURE, BODY_NOT_SET ->
                 callback.accept(Responses.wrapFailure(

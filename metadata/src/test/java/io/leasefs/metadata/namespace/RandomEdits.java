@@ -146,7 +146,7 @@ public final class RandomEdits {
                 .getNamespace()
                 .getMultipartUploads()
                 .listUploads(
-                        ListMultipartUploads.newBuilder().setMaxUploadCount(3).build())
+                        ListMultipartUploads.newBuilder().setMaxUploadCount(3).build(), null)
                 .getUploadsList()) {
             if (random.nextBoolean()) {
                 creation.setPath(upload.getPath());

@@ -301,9 +301,11 @@ public final class ObjectRun {
                         && scheduler.getNanoTime() - entry.getValue().activityNanos > UPLOAD_TIMEOUT.toNanos() * 3 / 4);
         var partsByUploadId = new TreeMap<Long, Map<Integer, Long>>();
         for (MultipartUploadStatus status : actualUploads
-                .listUploads(ListMultipartUploads.newBuilder()
-                        .setMaxUploadCount(1000)
-                        .build())
+                .listUploads(
+                        ListMultipartUploads.newBuilder()
+                                .setMaxUploadCount(1000)
+                                .build(),
+                        null)
                 .getUploadsList()) {
             var parts = new TreeMap<Integer, Long>();
             requireNonNull(actualUploads.findUpload(status.getUploadId()))
