@@ -39,6 +39,7 @@ final class RecorderHost implements RecorderListener {
     boolean isSpooled = true;
     long spoolBytes = 16 << 20;
     Duration flushInterval = Duration.ofSeconds(1);
+    Duration taskDelay = Duration.ZERO;
     boolean mayFlushBetweenKeyFrames;
 
     private final SimulatedCluster cluster;
@@ -59,7 +60,7 @@ final class RecorderHost implements RecorderListener {
         SimulatedProcess process = requireNonNull(node.getHost().getProcess());
         pipe.isContinuable = isSpooled;
         recorder = new FeedRecorder(
-                process.createLoop(),
+                taskDelay.isZero() ? process.createLoop() : new BusyLoop(process.createLoop(), taskDelay),
                 process.createWorkerPool(1_000_000),
                 isSpooled ? storage : new MemoryStorage(),
                 pipe,

@@ -83,8 +83,13 @@ final class FilePlanner {
         return entryPoints;
     }
 
-    int getFileCount() {
-        return files.size();
+    /** Returns the size of the plan: its files, entry points and replacements, and an upper bound of its flush targets. */
+    long countEntries() {
+        long pendingBytes = files.isEmpty() ? 0 : boundary - files.getFirst().getAcknowledgedOffset();
+        return pendingBytes / PlannedFile.MIN_TARGET_DISTANCE_BYTES
+                + files.size()
+                + entryPoints.size()
+                + replacementsByOffset.size();
     }
 
     boolean hasLiveFile() {

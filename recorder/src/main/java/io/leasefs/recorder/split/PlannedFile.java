@@ -14,7 +14,7 @@ public final class PlannedFile {
     static final int MAX_FLUSH_BYTES = 8 << 20;
 
     /** A backlog keeps only flush targets that are this far apart, and the last one. */
-    private static final int MIN_TARGET_DISTANCE_BYTES = 1 << 20;
+    static final int MIN_TARGET_DISTANCE_BYTES = 1 << 20;
 
     private final boolean isUnparsed;
     private final long periodMillis;
@@ -107,6 +107,10 @@ public final class PlannedFile {
         }
         lastTargetDistance += target.offset() - lastOffset;
         targets.add(target);
+    }
+
+    boolean hasTarget() {
+        return end != null || !targets.isEmpty();
     }
 
     void endFile(FlushTarget endTarget) {

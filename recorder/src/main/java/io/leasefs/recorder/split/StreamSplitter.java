@@ -37,8 +37,8 @@ public final class StreamSplitter {
         COMPLETE
     }
 
-    /** Beyond this, the scan waits for the upload, and the input still goes to the spool. */
-    private static final int MAX_PLANNED_FILE_COUNT = 4096;
+    /** Beyond this, the scan waits for the upload, and the input still goes to the spool. An entry takes about 200 bytes. */
+    private static final int MAX_PLAN_ENTRY_COUNT = 2048;
 
     private static final int MAX_BLOCKS_PER_STEP = 32;
 
@@ -92,9 +92,10 @@ public final class StreamSplitter {
         return scan.isFinished() || scan.isAtEndOfSpool();
     }
 
-    /** Returns whether the scan waits for the upload of earlier files. */
+    /** Returns whether the scan waits for the upload of earlier input, which needs no further scan. */
     public boolean isScanBlocked() {
-        return scan.getPlanner().getFileCount() >= MAX_PLANNED_FILE_COUNT;
+        PlannedFile file = findFirstFile();
+        return file != null && file.hasTarget() && scan.getPlanner().countEntries() >= MAX_PLAN_ENTRY_COUNT;
     }
 
     public @Nullable PlannedFile findFirstFile() {
@@ -190,6 +191,7 @@ public final class StreamSplitter {
         }
         long pendingBytes = planner.getBoundary() - file.getAcknowledgedOffset();
         boolean isUrgent = level != Level.AVAILABLE
+                || isScanBlocked()
                 || pendingBytes
                         >= Math.min(
                                 PlannedFile.MAX_FLUSH_BYTES, spool.getSpace().getCapacityBytes() / 4);

@@ -385,6 +385,7 @@ public final class Spool {
 
     private SpoolIndex createSnapshot() {
         long offset = getCheckpointOffset();
+        gapEndsByStartOffset.headMap(getStreamStartOffset(offset)).clear();
         List<Long> gapOffsets = List.copyOf(gapEndsByStartOffset.tailMap(offset).keySet());
         if (offset >= restoredEndOffset) {
             index.clearLegacyArrivals();

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** The spooled input: a range of bytes in {@link DataFile}s, with their arrival times. Confined to a loop. */
 final class SpoolLog {
     private static final Pattern FILE_NAME =
-            Pattern.compile("(?:%s|%s)(\\d{%d})".formatted(DATA_PREFIX, CHECKSUM_PREFIX, OFFSET_DIGIT_COUNT));
+            Pattern.compile("(?:" + DATA_PREFIX + "|" + CHECKSUM_PREFIX + ")(\\d{" + OFFSET_DIGIT_COUNT + "})");
     private static final int READ_BYTES = 128 << 10;
 
     /** One each for the uploader, the scanner, and the scanner's last key frame. */

@@ -22,6 +22,7 @@ import java.util.Deque;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -286,7 +287,11 @@ public final class Uploader {
                             : uncopiedMarks.element().offset());
             file.replaceBytes(copiedOffset, bytes);
             copiedOffset += bytes.remaining();
-            awaitResult(getOpenFile().writer().write(bytes), _ -> {});
+            CompletableFuture<Void> write = getOpenFile().writer().write(bytes);
+            // A step reads many blocks of input, so an upload that yielded after each of its own would fall behind.
+            if (write.state() != Future.State.SUCCESS) {
+                awaitResult(write, _ -> {});
+            }
         } else if (flushTarget.offset() == file.getAcknowledgedOffset()) {
             acknowledgeTarget(flushTarget);
         } else {

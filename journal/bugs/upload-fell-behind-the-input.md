@@ -1,0 +1,13 @@
+# A busy ingest server uploaded less than it received
+
+**Found by** a benchmark. An independent, model-run test of the system's limits found the cause.
+
+**Symptom.** With 500 cameras of 4 Mbit/s, 13 to 34% of the input was uploaded, while three cores were idle.
+
+**Cause.** The uploader yielded its loop after each write of at most 128 KiB, also a completed one, while one step reads up to 1 MiB. Each turn waited for hundreds of other feeds.
+
+**Fix.** It continues until the client's buffer is full or the flush is due.
+
+**Cost.** One step can copy up to 8 MiB.
+
+**Test.** `BacklogTest.uploadKeepsUpWithInputOnBusyLoop`.
