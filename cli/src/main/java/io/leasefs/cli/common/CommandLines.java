@@ -1,12 +1,18 @@
 package io.leasefs.cli.common;
 
+import com.google.common.base.Utf8;
 import io.leasefs.cli.common.StandardOutput.BrokenPipeException;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.config.Units;
 import io.leasefs.protocol.error.ErrorMessages;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.security.Token;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -29,6 +35,12 @@ public final class CommandLines {
      * boxed type {@link Long} is a size.
      */
     public static int executeCommand(CommandLine commandLine, String... arguments) {
+        // Names, scripts and messages have ASCII digits, whatever locale the JVM's options state.
+        Locale.setDefault(Locale.ROOT);
+        if (hasInvalidEncoding(arguments)) {
+            System.err.println("leasefs: an argument is not text in UTF-8");
+            return ExitCode.USAGE;
+        }
         SLF4JBridgeHandler.removeHandlersForRootLogger();
         SLF4JBridgeHandler.install();
         return commandLine
@@ -50,6 +62,16 @@ public final class CommandLines {
             return parser.call();
         } catch (IllegalArgumentException | LeaseFsException error) {
             throw new TypeConversionException(error.getMessage());
+        }
+    }
+
+    /** The JVM decodes each invalid byte as U+FFFD, which would make different paths equal. A path may also contain that character. */
+    private static boolean hasInvalidEncoding(String... arguments) {
+        try {
+            return String.join("", arguments).contains("\uFFFD")
+                    && !Utf8.isWellFormed(Files.readAllBytes(Path.of("/proc/self/cmdline")));
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
         }
     }
 

@@ -1,7 +1,7 @@
 package io.leasefs.cli.feed;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Ints;
@@ -41,19 +41,21 @@ final class FeedImportCommand extends ClientCommand {
     @Override
     protected void runWithClient(LeaseFsClient client) throws IOException {
         byte[] bytes = fileName.equals("-") ? System.in.readAllBytes() : Files.readAllBytes(Path.of(fileName));
-        List<FeedDefinition> definitions =
-                parseLines(new String(bytes, UTF_8).lines().toList());
+        List<FeedDefinition> definitions = parseLines(bytes);
         client.getIngestClient().importFeeds(definitions);
         stdout.printLine("Imported %d feeds", definitions.size());
     }
 
     /** No message quotes a line, because any part of a malformed one can be a password. */
-    static List<FeedDefinition> parseLines(List<String> lines) throws IOException {
+    static List<FeedDefinition> parseLines(byte[] bytes) throws IOException {
+        List<String> lines = new String(bytes, ISO_8859_1).lines().toList();
         var definitions = new ArrayList<FeedDefinition>();
         for (int index = 0; index < lines.size(); index++) {
-            String line = lines.get(index).replace("\uFEFF", "").strip();
+            ByteString lineBytes = ByteString.copyFrom(lines.get(index), ISO_8859_1);
+            String line = lineBytes.toStringUtf8().replace("\uFEFF", "").strip();
             try {
                 if (!line.isEmpty() && !line.startsWith("#")) {
+                    checkArgument(lineBytes.isValidUtf8(), "expected text in UTF-8");
                     definitions.add(FeedDefinitions.validateDefinition(parseLine(line)));
                 }
             } catch (IllegalArgumentException | LeaseFsException error) {
