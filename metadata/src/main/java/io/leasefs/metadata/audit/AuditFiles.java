@@ -1,5 +1,6 @@
 package io.leasefs.metadata.audit;
 
+import io.leasefs.protocol.io.DurableFiles;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
@@ -9,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** A numbered series of files of JSON lines, of which the newest are kept. Not thread-safe. */
 final class AuditFiles {
@@ -37,12 +37,9 @@ final class AuditFiles {
     /** Returns the files whose names start with {@code prefix}, in name order. */
     static List<Path> listFiles(Path directory, String prefix) throws IOException {
         Pattern syntax = Pattern.compile(Pattern.quote(prefix) + "[a-z-]*[0-9]{10}" + Pattern.quote(SUFFIX));
-        try (Stream<Path> files = Files.list(directory)) {
-            return files.filter(file ->
-                            syntax.matcher(file.getFileName().toString()).matches())
-                    .sorted()
-                    .toList();
-        }
+        return DurableFiles.listDirectory(directory).stream()
+                .filter(file -> syntax.matcher(file.getFileName().toString()).matches())
+                .toList();
     }
 
     /** Appends whole lines durably. */

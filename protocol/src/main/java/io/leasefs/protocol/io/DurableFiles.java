@@ -12,7 +12,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** File operations whose effect survives a power loss once they return. */
 public final class DurableFiles {
@@ -54,11 +53,9 @@ public final class DurableFiles {
         }
     }
 
-    /** Returns the entries of {@code directory}, sorted by name. */
+    /** Returns the entries of {@code directory}, sorted by name. Unlike {@link Files#list}, it throws no unchecked exception. */
     public static List<Path> listDirectory(Path directory) throws IOException {
-        try (Stream<Path> paths = Files.list(directory)) {
-            return paths.sorted().toList();
-        }
+        return MoreFiles.listFiles(directory).stream().sorted().toList();
     }
 
     /** Replaces the content of {@code file} atomically. */

@@ -26,9 +26,12 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Opens and accepts the TCP sockets of {@link DataConnection}s. Thread-safe. */
@@ -50,6 +53,7 @@ final class DataPlane implements AutoCloseable {
     private static final RecvByteBufAllocator TLS_RECEIVE_ALLOCATOR =
             new AdaptiveRecvByteBufAllocator(64, 2048, 128 << 10).maxMessagesPerRead(8);
 
+    private final List<Channel> serverChannels = new ArrayList<>();
     private final SharedByteBudget frameBudget = new SharedByteBudget(FRAME_BUDGET_BYTES);
     private final String clusterId;
     private final TransportSecurity security;
@@ -107,6 +111,7 @@ final class DataPlane implements AutoCloseable {
         if (!binding.isSuccess()) {
             throw new IOException(binding.cause());
         }
+        serverChannels.add(binding.channel());
     }
 
     <Q extends Message, R extends Message> Connection<Q> connect(
@@ -135,6 +140,11 @@ final class DataPlane implements AutoCloseable {
 
     @Override
     public synchronized void close() {
+        // A loop that shuts down cannot register a socket that it accepts, and Netty would log that.
+        for (Channel channel : serverChannels) {
+            channel.close().awaitUninterruptibly(NettyEventLoop.SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        }
+        serverChannels.clear();
         if (acceptPool != null) {
             acceptPool.close();
         }

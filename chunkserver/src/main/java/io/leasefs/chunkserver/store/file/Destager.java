@@ -158,8 +158,10 @@ final class Destager {
         if (journal.isFailed()) {
             return backlog.replica.needsDestaging();
         }
-        long retainedBytes =
-                Math.min(journal.getSizeBytes() / 2, journal.isExternal() ? Long.MAX_VALUE : localRetainedBytes);
+        // Half of a small journal may not hold the longest append beside the reserves.
+        long retainedBytes = Math.min(
+                journal.getSizeBytes() / (journal.isBlocked() ? 4 : 2),
+                journal.isExternal() ? Long.MAX_VALUE : localRetainedBytes);
         long limitAddress = journal.getEndAddress() - retainedBytes;
         // Reserved replicas become due together, so that their repeated headers share a sync.
         long periodBytes = backlog.replica.hasPackets() ? 1 : Long.highestOneBit(retainedBytes / 2);

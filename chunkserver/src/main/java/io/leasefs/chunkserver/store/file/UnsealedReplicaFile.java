@@ -108,7 +108,8 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
     /** Precedes {@link #loadInto}. {@code journal} is null unless the name has the id of one that the load could open. */
     void attachRecords(@Nullable Journal journal, ReplayedReplica replayed) {
         areAppendsStopped = true;
-        isTailLost = name.journalId() != ReplicaFileName.NO_JOURNAL && (journal == null || journal.hasLostRecords());
+        isTailLost = name.journalId() != ReplicaFileName.NO_JOURNAL
+                && (journal == null || (journal.hasLostRecords() && !replayed.hasLastAppend()));
         provenBytes = replayed.getSyncedBytes();
         backlog = journal == null ? null : new Backlog(store, this, journal, replayed);
     }
@@ -399,7 +400,9 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
             syncListener.run();
             current.releaseQuota();
             isDetaching = isComplete && pendingHeaderCount == 0;
-            if (isDetaching && !isTailLost) {
+            // Without the journal's id, a load could take the gap of a lost record for an interrupted write.
+            boolean mayLackRecords = isTailLost || (current.journal.hasLostRecords() && getDamage() != null);
+            if (isDetaching && !mayLackRecords) {
                 name = name.withJournal(
                         current.hasDamagedExtent() ? ReplicaFileName.LOST_JOURNAL : ReplicaFileName.NO_JOURNAL);
             }

@@ -39,6 +39,12 @@ final class JournalReplay {
     long endAddress;
     boolean hasLostRecords;
 
+    /** The end of the last gap between valid batches. */
+    private long gapEndAddress;
+
+    /** Whether records may be lost elsewhere than in such a gap. */
+    private boolean hasOtherLoss;
+
     /** Whether unreadable blocks may hide a batch, so that a later replay may find more. */
     boolean hasReadError;
 
@@ -81,7 +87,7 @@ final class JournalReplay {
                 continue;
             }
             if (table.address() > endAddress) {
-                hasLostRecords = true;
+                gapEndAddress = table.address();
                 hasReadError |= isEndUnreadable;
             }
             isEndUnreadable = false;
@@ -90,7 +96,13 @@ final class JournalReplay {
             address = endAddress;
         }
         hasReadError |= isEndUnreadable || readErrorCount >= MAX_READ_ERROR_COUNT;
-        hasLostRecords |= endAddress < descriptor.getSyncedAddress() || hasReadError;
+        hasOtherLoss |= endAddress < descriptor.getSyncedAddress() || hasReadError;
+        hasLostRecords = hasOtherLoss || gapEndAddress > 0;
+        for (ReplayedReplica replica : replicas.values()) {
+            replica.hasLastAppend = !hasOtherLoss
+                    && !replica.extents.isEmpty()
+                    && replica.extents.getLast().batchAddress() >= gapEndAddress;
+        }
     }
 
     /** Returns the table of a batch that starts with the block at {@code blockAddress}, or ends with it if {@code isTrailer}. */
@@ -119,7 +131,7 @@ final class JournalReplay {
             return table;
         }
         // A later pass has overwritten the trim address, so the data disk was rolled back.
-        hasLostRecords |= statedAddress > blockAddress;
+        hasOtherLoss |= statedAddress > blockAddress;
         return null;
     }
 
@@ -148,7 +160,7 @@ final class JournalReplay {
                 long position = record.getAppend().getPosition();
                 if (!replica.extents.isEmpty()
                         && position < replica.extents.getLast().getEndPosition()) {
-                    hasLostRecords = true;
+                    hasOtherLoss = true;
                     return;
                 }
                 replica.extents.add(
@@ -156,7 +168,7 @@ final class JournalReplay {
                 replica.syncedBytes = position;
             }
             case IS_RELEASED -> replica.isReleased = true;
-            case CHANGE_NOT_SET -> hasLostRecords = true;
+            case CHANGE_NOT_SET -> hasOtherLoss = true;
         }
     }
 

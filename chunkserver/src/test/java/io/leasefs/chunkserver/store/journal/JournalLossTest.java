@@ -211,8 +211,41 @@ final class JournalLossTest {
         for (int startCount = 0; startCount < 2; startCount++) {
             StoredReplica replica = journal.restartStore().get(0);
 
-            assertTailIsLost(replica);
+            ReplicaDamage damage = ((UnsealedReplica) replica).getDamage();
+            // The proof of the end is deleted with the journal.
+            assertThat(damage.getTail())
+                    .isEqualTo(startCount == 0 ? ReplicaDamage.Tail.INTACT : ReplicaDamage.Tail.DAMAGED);
+            assertThat(((UnsealedReplica) replica).getDurable().getEndOffset()).isEqualTo(FLUSH_BYTES);
             assertThat(verifyRange(replica, 2 * FLUSH_BYTES, 3 * FLUSH_BYTES)).isEqualTo(3 * FLUSH_BYTES);
+            fixture.scheduler.runFor(Duration.ofMinutes(3));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostBatchLeavesOnlyTheEndsThatLaterPacketsProve(boolean isEndLost) throws IOException {
+        writeThreeFlushes();
+        UnsealedReplica laterReplica = journal.createReplica(1);
+        journal.appendFlush(laterReplica, FLUSH_BYTES);
+        journal.appendFlush(laterReplica, FLUSH_BYTES);
+        fixture.scheduler.runFor(Duration.ofSeconds(3));
+        try (DiskFile file = journal.journalDisk.mountDisk().openFile(journal.getJournalPath())) {
+            file.appendDurably(3 * Disk.BLOCK_BYTES, ByteBuffer.allocate(Disk.BLOCK_BYTES));
+            if (isEndLost) {
+                file.appendDurably(6 * Disk.BLOCK_BYTES, ByteBuffer.allocate(Disk.BLOCK_BYTES));
+            }
+        }
+
+        for (int startCount = 0; startCount < 2; startCount++) {
+            Map<Integer, StoredReplica> replicas = journal.restartStore();
+
+            assertTailIsLost(replicas.get(0));
+            if (isEndLost) {
+                assertTailIsLost(replicas.get(1));
+            } else {
+                assertThat(((UnsealedReplica) replicas.get(1)).getDamage()).isNull();
+                assertThat(verifyRange(replicas.get(1), 0, 2 * FLUSH_BYTES)).isEqualTo(2 * FLUSH_BYTES);
+            }
             fixture.scheduler.runFor(Duration.ofMinutes(3));
         }
     }
