@@ -1,5 +1,6 @@
 package io.leasefs.metadata;
 
+import io.leasefs.metadata.report.ServerState;
 import com.google.protobuf.ByteString;
 import io.leasefs.metadata.access.AccessFilter;
 import io.leasefs.metadata.access.TokenConnectionLimit;
@@ -187,9 +188,17 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
     @Override
     public Contacts getContacts() {
         return Contacts.newBuilder()
-                .setChunkServerCount(storage == null ? 0 : storage.countReportedServers())
+                .setChunkServerCount(storage == null ? 0 : countResponsiveServers())
                 .setClientRequestCount(clientRequestCount)
                 .build();
+    }
+
+    /** The connection of a server whose packets are dropped stays open long after it has fallen silent. */
+    private int countResponsiveServers() {
+        return (int) getStorage().getDirectory().getServers().stream()
+                .map(ServerState::getStream)
+                .filter(stream -> stream.isResponsive() && stream.isReportComplete())
+                .count();
     }
 
     @Override
@@ -337,7 +346,7 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
                 }
             });
         } else if (isGrowth(request) && editLog.isOutOfSpace() && !leader.isRetriedEdit(request)) {
-            callback.accept(Responses.LOG_DISK_FULL);
+            leader.answerRequest(request, Responses.LOG_DISK_FULL, callback);
         } else {
             leader.handleRequest(connection, request, callback);
         }

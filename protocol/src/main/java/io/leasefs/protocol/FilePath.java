@@ -22,7 +22,7 @@ public record FilePath(ImmutableList<String> names) {
      */
     public static FilePath parse(String text) throws LeaseFsException {
         boolean isPrintableAscii = text.length() <= MAX_PATH_BYTES && isPrintableAscii(text);
-        if (text.length() > MAX_PATH_BYTES || (!isPrintableAscii && countUtf8Bytes(text) > MAX_PATH_BYTES)) {
+        if (!isPrintableAscii && isTooLong(text)) {
             throw LeaseFsException.create(
                     ErrorCode.INVALID_ARGUMENT, "path is longer than %d bytes of UTF-8", MAX_PATH_BYTES);
         }
@@ -53,6 +53,17 @@ public record FilePath(ImmutableList<String> names) {
             }
         }
         return new FilePath(names);
+    }
+
+    /** Returns whether {@code text} exceeds the limit of a request, as the path of a file may after renames of its ancestors. */
+    public static boolean isTooLong(String text) throws LeaseFsException {
+        return text.length() > MAX_PATH_BYTES || countUtf8Bytes(text) > MAX_PATH_BYTES;
+    }
+
+    /** Is {@link #startsWith} for two paths as {@link #toString} returns them, of any length. */
+    public static boolean isAtOrBelow(String path, String ancestor) {
+        return path.startsWith(ancestor)
+                && (ancestor.length() == 1 || path.length() == ancestor.length() || path.charAt(ancestor.length()) == '/');
     }
 
     public boolean isRoot() {

@@ -69,6 +69,9 @@ public final class Protocols {
     /** The number of open sessions of a cluster beyond which a token gets only a share of a reserve. */
     public static final int MAX_SESSIONS = 100_000;
 
+    /** For how long the leader holds a request of the change feed that has no event. */
+    public static final Duration MAX_LONG_POLL_WAIT = Duration.ofSeconds(5);
+
     public static final Duration REPORT_HEARTBEAT_INTERVAL = Duration.ofMillis(500);
 
     /** For this long a disk's outage causes no purge of the trash. It is well below the time for which a flush waits. */

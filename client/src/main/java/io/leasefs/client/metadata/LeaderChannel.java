@@ -185,7 +185,9 @@ final class LeaderChannel implements MetadataPeer.Listener {
             return;
         }
         call.callId = 0;
-        probeDelay.recordResponse(clock.getNanos() - call.sendNanos, loop.getNanoTime());
+        if (!call.isLongPoll()) {
+            probeDelay.recordResponse(clock.getNanos() - call.sendNanos, loop.getNanoTime());
+        }
         if (!ResponseValidator.isValidResponse(call.request, response)) {
             // As after a lost response, the call is repeated on a new connection.
             peer.onClose(LeaseFsException.createFailure(
@@ -201,7 +203,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
             // Any server answers a status request, but only a leader's answer describes the cluster.
             handleNotLeader(peer, response.getClusterStatus().getServer().getLeaderAddress());
             probePeers(call);
-        } else if (code != ErrorCode.UNAVAILABLE && !isInconclusiveRefusal(call, code)) {
+        } else if (code != ErrorCode.UNAVAILABLE && !isInconclusiveRefusal(call, response)) {
             calls.remove(call);
             if (response.hasSession()) {
                 renewalIntervalNanos = Session.getRenewalIntervalNanos(response.getSession());
@@ -289,6 +291,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
             return;
         }
         call.callId = ++lastCallId;
+        call.request.setIsRetry(call.isPossiblyApplied());
         call.attemptCount++;
         call.attemptPreparer.run();
         if (call.request.hasAdmin()) {
@@ -299,9 +302,9 @@ final class LeaderChannel implements MetadataPeer.Listener {
         peer.send(call.request.setCallId(call.callId).build());
     }
 
-    /** NO_SPACE refuses one attempt of an edit, and an earlier attempt may have committed. */
-    private static boolean isInconclusiveRefusal(MetadataCall call, ErrorCode code) {
-        return code == ErrorCode.NO_SPACE && call.request.hasEdit() && call.attemptCount > 1;
+    /** Unless it is recorded, NO_SPACE refuses one attempt of an edit, and an earlier attempt may have committed. */
+    private static boolean isInconclusiveRefusal(MetadataCall call, MetadataResponse response) {
+        return response.getFailure().getCode() == ErrorCode.NO_SPACE && call.request.getIsRetry() && !response.getIsRecordedResult();
     }
 
     private static boolean isAbandoned(MetadataCall call) {
@@ -364,7 +367,19 @@ final class LeaderChannel implements MetadataPeer.Listener {
             return waitNanos < call.searchDelayNanos;
         }
         return knownLeader.getSilenceNanos(nowNanos) < MAX_SILENCE_NANOS
-                && nowNanos - Math.max(leaderFoundNanos, calls.iterator().next().startNanos) < MAX_SLOW_CALL_NANOS;
+                && Math.min(nowNanos - leaderFoundNanos, getLongestOverdueNanos(nowNanos)) < MAX_SLOW_CALL_NANOS;
+    }
+
+    /** The calls are in the order of their starts, so only long polls precede the one that has waited longest. */
+    private long getLongestOverdueNanos(long nowNanos) {
+        long longestNanos = 0;
+        for (MetadataCall call : calls) {
+            longestNanos = Math.max(longestNanos, call.getOverdueNanos(nowNanos));
+            if (!call.isLongPoll()) {
+                break;
+            }
+        }
+        return longestNanos;
     }
 
     private void handleTick() {
@@ -388,15 +403,14 @@ final class LeaderChannel implements MetadataPeer.Listener {
             if (leader != null && call.callId == 0 && nowNanos - call.sendNanos >= RETRY_DELAY_NANOS) {
                 sendCall(leader, call);
             }
-            if (needsProbe(call, waitNanos) && (mostUrgentCall == null || !call.isRenewal())) {
+            if (needsProbe(call, call.getOverdueNanos(nowNanos)) && (mostUrgentCall == null || !call.isRenewal())) {
                 mostUrgentCall = call;
             }
         }
         if (mostUrgentCall != null && calls.contains(mostUrgentCall)) {
             probePeers(mostUrgentCall);
         }
-        isLeaderAbsent = !calls.isEmpty()
-                && nowNanos - calls.iterator().next().startNanos >= MAX_SLOW_CALL_NANOS
+        isLeaderAbsent = getLongestOverdueNanos(nowNanos) >= MAX_SLOW_CALL_NANOS
                 && (leader == null || leader.getSilenceNanos(nowNanos) >= MAX_SILENCE_NANOS);
         if (calls.isEmpty()) {
             tickTimer = null;
@@ -412,11 +426,11 @@ final class LeaderChannel implements MetadataPeer.Listener {
         }
     }
 
-    private boolean needsProbe(MetadataCall call, long waitNanos) {
+    private boolean needsProbe(MetadataCall call, long overdueNanos) {
         long delayNanos = call.isRenewal()
                 ? Math.min(RENEWAL_PROBE_DELAY_NANOS, renewalIntervalNanos / 4)
                 : probeDelay.getNanos(loop.getNanoTime());
-        return leader == null || waitNanos >= delayNanos;
+        return leader == null || overdueNanos >= delayNanos;
     }
 
     private String describePeers() {

@@ -1,5 +1,6 @@
 package io.leasefs.client.metadata;
 
+import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.MetadataRequest;
@@ -46,6 +47,16 @@ final class MetadataCall {
 
     boolean isRenewal() {
         return request.hasRenewSessionId();
+    }
+
+    /** Returns whether the leader may hold the request until it has something to report. */
+    boolean isLongPoll() {
+        return request.getListChanges().hasCursor() && !request.getListChanges().getSkipsWait();
+    }
+
+    /** Returns the wait so far, without the time for which a healthy leader may hold the request. */
+    long getOverdueNanos(long nowNanos) {
+        return nowNanos - startNanos - (isLongPoll() ? Protocols.MAX_LONG_POLL_WAIT.toNanos() : 0);
     }
 
     /** Returns whether an attempt whose response is unknown may have changed the namespace. */

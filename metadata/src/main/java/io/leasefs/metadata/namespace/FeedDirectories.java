@@ -1,5 +1,6 @@
 package io.leasefs.metadata.namespace;
 
+import java.util.Arrays;
 import io.leasefs.metadata.namespace.TokenTable.TokenEntry;
 import io.leasefs.metadata.wire.FeedRecord;
 import io.leasefs.protocol.FilePath;
@@ -31,6 +32,7 @@ public final class FeedDirectories {
             if (name.compareTo(request.getStartAfterName()) <= 0
                     || !name.contains(request.getSearchText())
                     || prefixes.stream().noneMatch(name::startsWith)
+                    || FilePath.isTooLong(name)
                     || !token.coversPath(FilePath.parse(name))) {
                 continue;
             }
@@ -60,15 +62,13 @@ public final class FeedDirectories {
         FileInode file = namespace.findLiveFile(
                 feed.getOpenFileIdsCount() > 0 ? feed.getOpenFileIdsList().getLast() : feed.getLastFileId());
         String filePath = file == null ? "" : namespace.describeInode(file);
-        if (!filePath.startsWith("/") || filePath.length() > FilePath.MAX_PATH_BYTES) {
+        if (!filePath.startsWith("/") || FilePath.isTooLong(filePath)) {
             return null;
         }
         FilePath path = FilePath.parse(filePath);
         FilePath parent = path.getPrefix(path.names().size() - 1);
-        FilePath directory = parent;
-        while (!name.startsWith(directory)) {
-            directory = directory.getPrefix(directory.names().size() - 1);
-        }
+        int mismatchIndex = Arrays.mismatch(name.names().toArray(), parent.names().toArray());
+        FilePath directory = mismatchIndex < 0 ? parent : parent.getPrefix(mismatchIndex);
         return feed.getName().contains("%") && !directory.isRoot() ? directory : parent;
     }
 }

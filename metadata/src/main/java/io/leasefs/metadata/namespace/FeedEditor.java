@@ -285,7 +285,7 @@ final class FeedEditor implements StateListener {
 
     private boolean isCovered(TokenEntry token, long fileId) {
         String path = namespace.describeInode(requireNonNull(namespace.findFile(fileId)));
-        return token.prefixes().stream().anyMatch(prefix -> (path + "/").startsWith(prefix + "/"));
+        return token.prefixes().stream().anyMatch(prefix -> FilePath.isAtOrBelow(path, prefix.toString()));
     }
 
     private static void removeOpenFile(FeedRecord.Builder feed, long removedFileId) {
@@ -411,7 +411,7 @@ final class FeedEditor implements StateListener {
     private boolean isAtOrBelow(String name, FilePath path) throws LeaseFsException {
         // Renames can make the path that names a feed too long to parse.
         return isVersion8()
-                ? path.isRoot() || (name + "/").startsWith(path + "/")
+                ? FilePath.isAtOrBelow(name, path.toString())
                 : FilePath.parse(name).startsWith(path);
     }
 

@@ -361,6 +361,11 @@ public final class MetadataState {
                         () -> unfencedChunks.collectChunks(
                                 () -> clientEditor.applyEdit(edit, timeMillis, editIndex, observer)));
             }
+            case RECORD_REFUSAL ->
+                sessions.applyOnce(
+                        edit.getRecordRefusal().getRequest(),
+                        getLogFormatVersion(),
+                        () -> MetadataResponse.newBuilder().setFailure(edit.getRecordRefusal().getFailure()).build());
             case OPEN_SESSION -> {
                 tokens.checkSessionOwner(edit.getOwnerTokenHash());
                 sessions.checkCapacity(edit.getOwnerTokenHash(), getLogFormatVersion());

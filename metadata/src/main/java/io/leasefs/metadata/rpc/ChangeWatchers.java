@@ -1,5 +1,6 @@
 package io.leasefs.metadata.rpc;
 
+import io.leasefs.protocol.Protocols;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.leasefs.metadata.log.Responses;
@@ -32,7 +33,7 @@ final class ChangeWatchers {
     private static final long TICK_NANOS = Duration.ofMillis(10).toNanos();
 
     /** The answer then carries the cursor past the events of other paths, and the next request has its token checked again. */
-    private static final long MAX_WAIT_NANOS = Duration.ofSeconds(5).toNanos();
+    private static final long MAX_WAIT_NANOS = Protocols.MAX_LONG_POLL_WAIT.toNanos();
 
     /** A unit is the comparison of one event's path, about 10 ns. */
     private static final int TICK_BUDGET = 50_000;
@@ -228,17 +229,10 @@ final class ChangeWatchers {
 
     /** Returns the part of the tree at {@code path} that is watched, or the empty string. */
     private static String restrictPath(ChangeEvent event, String path, String watchedPath) {
-        if (isAtOrBelow(path, watchedPath)) {
+        if (FilePath.isAtOrBelow(path, watchedPath)) {
             return path;
         }
-        return event.getIsDirectory() && isAtOrBelow(watchedPath, path) ? watchedPath : "";
-    }
-
-    private static boolean isAtOrBelow(String path, String ancestor) {
-        return path.startsWith(ancestor)
-                && (ancestor.length() == 1
-                        || path.length() == ancestor.length()
-                        || path.charAt(ancestor.length()) == '/');
+        return event.getIsDirectory() && FilePath.isAtOrBelow(watchedPath, path) ? watchedPath : "";
     }
 
     private MetadataResponse createResponse(ChangePage.Builder page, long nextSequenceNumber) {

@@ -1,5 +1,6 @@
 package io.leasefs.metadata.rpc;
 
+import io.leasefs.protocol.wire.FeedDefinition;
 import io.leasefs.metadata.namespace.FeedTable;
 import io.leasefs.metadata.namespace.HoldTable;
 import io.leasefs.metadata.namespace.IngestTable;
@@ -83,12 +84,15 @@ record EditGrowth(long byteCount, boolean mayAddTrashEntry) {
         if (edit.getOperation() == ChangeFeeds.Operation.REMOVE) {
             return 0;
         }
-        return edit.getFeedsList().stream()
-                .mapToLong(definition -> IngestTable.estimateHeapBytes(definition)
-                        + (table.findFeed(definition.getDirectory()) == null
-                                ? Namespace.estimatePathBytes(definition.getDirectory())
-                                : 0))
-                .sum();
+        long byteCount = 0;
+        for (FeedDefinition definition : edit.getFeedsList()) {
+            // Only a source can enlarge a known feed, so pausing one is never refused.
+            byteCount += definition.hasSource() ? IngestTable.estimateHeapBytes(definition) : 0;
+            if (table.findFeed(definition.getDirectory()) == null) {
+                byteCount += Namespace.estimatePathBytes(definition.getDirectory());
+            }
+        }
+        return byteCount;
     }
 
     private static EditGrowth ofBytes(long byteCount) {

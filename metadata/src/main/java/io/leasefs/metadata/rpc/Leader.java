@@ -1,5 +1,6 @@
 package io.leasefs.metadata.rpc;
 
+import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.ingest.IngestManager;
 import io.leasefs.metadata.lease.EpochSteps;
@@ -135,8 +136,30 @@ public final class Leader implements LeaderContext {
     private void serveRequest(Connection<?> connection, MetadataRequest request, Consumer<MetadataResponse> callback) {
         namespaceBudget.admitRequest(
                 request,
-                callback,
+                request.getIsRetry() ? response -> answerRequest(request, response, callback) : callback,
                 admittedCallback -> requestHandler.handleRequest(connection, request, admittedCallback));
+    }
+
+    /**
+     * Passes {@code response} to {@code callback}. If it refuses a retried edit for lack of space, this also logs it as that edit's
+     * result, which the next retry gets. The client would otherwise retry, and keep the request id pending, until space is freed.
+     */
+    public void answerRequest(MetadataRequest request, MetadataResponse response, Consumer<MetadataResponse> callback) {
+        if (request.getIsRetry()
+                && request.hasEdit()
+                && response.getFailure().getCode() == ErrorCode.NO_SPACE
+                && !response.getIsRecordedResult()
+                && state.getLogFormatVersion() >= LogFormat.VERSION_9) {
+            Edit.Builder edit = Edit.newBuilder();
+            edit.getRecordRefusalBuilder()
+                    .setFailure(response.getFailure())
+                    .getRequestBuilder()
+                    .setSessionId(request.getEdit().getSessionId())
+                    .setRequestId(request.getEdit().getRequestId())
+                    .setLowestPendingRequestId(request.getEdit().getLowestPendingRequestId());
+            editBatcher.proposeEdit(edit.build(), _ -> {});
+        }
+        callback.accept(response);
     }
 
     /** Runs a {@code command} that {@link #handleRequest} does not serve, unless {@code commandId} has a final answer in this term. */

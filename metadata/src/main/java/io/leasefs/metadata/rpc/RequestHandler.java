@@ -287,10 +287,17 @@ final class RequestHandler {
         epochSteps.proposeClientEdit(
                 request,
                 response -> answerAfterFences(
-                        addPacketVersion(response),
+                        markRecordedRefusal(addPacketVersion(response)),
                         request.hasClose()
                                 ? result -> answerClose(request.getClose().getLease(), result, callback)
                                 : callback));
+    }
+
+    /** The batcher reports no NO_SPACE of its own, so that of a proposed edit is its result. */
+    private static MetadataResponse markRecordedRefusal(MetadataResponse response) {
+        return response.getFailure().getCode() == ErrorCode.NO_SPACE
+                ? response.toBuilder().setIsRecordedResult(true).build()
+                : response;
     }
 
     /** No quota exists before log version 8, and a recording must not wait for that version. */

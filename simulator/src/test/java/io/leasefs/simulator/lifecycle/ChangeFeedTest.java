@@ -1,5 +1,7 @@
 package io.leasefs.simulator.lifecycle;
 
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -80,6 +82,19 @@ class ChangeFeedTest extends LifecycleFixture {
 
         assertThatThrownBy(() -> cluster.waitForResult(feed.readChanges()))
                 .isInstanceOf(PermissionDeniedException.class);
+    }
+
+    @Test
+    void longPollDoesNotDelayTheSearchForAnotherLeader() throws IOException {
+        cluster.waitForResult(asyncClient.createDirectory("/first", false));
+        assertThat(cluster.waitForResult(startFeed("/quiet").readChanges())).isEmpty();
+        cluster.runFor(Duration.ofMillis(200));
+
+        cluster.waitForLeader().pauseProcess();
+        CompletableFuture<Void> creation = asyncClient.createDirectory("/second", false);
+        cluster.runFor(Duration.ofSeconds(3));
+
+        assertThat(creation).isCompleted();
     }
 
     private ChangeFeed startFeed(String path) throws IOException {

@@ -1,5 +1,9 @@
 package io.leasefs.simulator.scenario;
 
+import io.leasefs.client.QuotaClient;
+import io.leasefs.protocol.wire.Quota;
+import io.leasefs.protocol.error.NoSpaceException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.leasefs.simulator.scenario.Messages.EDIT_RESULT;
 import static io.leasefs.simulator.scenario.Messages.matchDestination;
 import static io.leasefs.simulator.scenario.Messages.matchSource;
@@ -103,6 +107,51 @@ class RetriedRequestTest extends ScenarioFixture {
         assertThat(refusal.getFailure().getCode()).isEqualTo(ErrorCode.NO_SPACE);
         assertThat(cluster.waitForResult(retry).hasEditResult()).isTrue();
         assertThat(client.getStatus("/created").isDirectory()).isTrue();
+    }
+
+    /** The first attempt is lost. The refusal is that of a quota, which is logged, or else that of the leader, which is not. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusalOfRetryIsFinal(boolean isQuota) throws IOException {
+        cluster.waitForResult(client.getAsyncClient().createDirectory("/full", false));
+        if (isQuota) {
+            cluster.waitForResult(new QuotaClient(client.getAsyncClient())
+                    .setQuotaAsync("/full", Quota.newBuilder().setMaxFiles(0).build()));
+        } else {
+            listFollowers().forEach(follower -> follower.getLogMember().setOutOfSpace(true));
+        }
+        MessageRule lostRequest = network.dropMessages(Envelope.matchMessage(MetadataRequest.class, MetadataRequest::hasEdit))
+                .limitMatches(1);
+        CompletableFuture<AsyncWriter> creation = client.getAsyncClient().createFile("/full/file");
+        waitForMatch(lostRequest);
+
+        cluster.crashLeader();
+
+        assertThatThrownBy(() -> cluster.waitForResult(creation)).isInstanceOf(NoSpaceException.class);
+        assertThat(cluster.listFiles()).isEmpty();
+    }
+
+    @Test
+    void delayedFirstAttemptGetsTheFinalRefusalOfItsRetry() throws IOException {
+        SimulatedMetadataServer leader = cluster.waitForLeader();
+        var connection = new DirectConnection(cluster, leader);
+        MetadataResponse session = cluster.waitForResult(
+                connection.sendRequest(MetadataRequest.newBuilder().setOpenSession(Empty.getDefaultInstance())));
+        MetadataRequest.Builder request = MetadataRequest.newBuilder().setIsRetry(true);
+        request.getEditBuilder()
+                .setSessionId(session.getSession().getSessionId())
+                .setRequestId(1)
+                .setMakeDirectory(MakeDirectory.newBuilder().setPath("/refused"));
+        leader.getLogMember().setOutOfSpace(true);
+        assertThat(cluster.waitForResult(connection.sendRequest(request)).getIsRecordedResult()).isFalse();
+        runForSeconds(1);
+        assertThat(cluster.waitForResult(connection.sendRequest(request)).getIsRecordedResult()).isTrue();
+
+        leader.getLogMember().setOutOfSpace(false);
+        MetadataResponse response = cluster.waitForResult(connection.sendRequest(request.setIsRetry(false)));
+
+        assertThat(response.getFailure().getCode()).isEqualTo(ErrorCode.NO_SPACE);
+        assertThatThrownBy(() -> client.getStatus("/refused")).hasMessageContaining("does not exist");
     }
 
     /** Loses the reply to a committed edit, kills the leader, and lets the retry arrive before the edit is applied. */

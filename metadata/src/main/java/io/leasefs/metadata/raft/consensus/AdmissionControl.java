@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps a leader's log bounded: throttles and then refuses entries while images lag or the disk is full. */
+/** Keeps a member's log bounded: throttles and then refuses entries while images lag or the disk is full. */
 final class AdmissionControl {
     private static final long THROTTLED_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -24,6 +24,12 @@ final class AdmissionControl {
      * leadership.
      */
     private static final int MAX_SHORTAGE_COUNT = 50;
+
+    /** These are multiples of the backlog at which a leader throttles. */
+    private static final double LEADER_LIMIT_FACTOR = 2;
+
+    /** It exceeds the leader's limit, so a group whose images all fail still commits what the leader has admitted. */
+    private static final double FOLLOWER_LIMIT_FACTOR = 2.125;
 
     private final MemberContext context;
     private final ImageScheduler imageScheduler;
@@ -61,6 +67,20 @@ final class AdmissionControl {
         return isOutOfSpace;
     }
 
+    /** Returns whether another member should lead. Images that are only slow throttle a leader, and do not replace it. */
+    boolean hasStalledImages() {
+        return exceedsBacklog(imageScheduler.getLastFailure().isEmpty() ? LEADER_LIMIT_FACTOR : 1);
+    }
+
+    /** Returns whether this member, as a follower, must store an image before it takes further edits. */
+    boolean isLogFull() {
+        return exceedsBacklog(FOLLOWER_LIMIT_FACTOR);
+    }
+
+    private boolean exceedsBacklog(double throttleFactor) {
+        return imageScheduler.getBacklogBytes() > throttleFactor * imageScheduler.getLimits().throttleBytes();
+    }
+
     private long getMissingBytes() {
         return reserve.getReserveBytes() + imageScheduler.getImageSizeBytes() - usableBytes;
     }
@@ -75,7 +95,7 @@ final class AdmissionControl {
         long throttleBytes = imageScheduler.getLimits().throttleBytes();
         if (backlogBytes > throttleBytes) {
             long nowNanos = context.loop().getNanoTime();
-            if (backlogBytes > 2 * throttleBytes || nowNanos - lastAdmissionNanos < THROTTLED_INTERVAL_NANOS) {
+            if (exceedsBacklog(LEADER_LIMIT_FACTOR) || nowNanos - lastAdmissionNanos < THROTTLED_INTERVAL_NANOS) {
                 return LeaseFsException.createFailure(ErrorCode.UNAVAILABLE, "%s", describeBacklog(backlogBytes));
             }
             lastAdmissionNanos = nowNanos;

@@ -64,8 +64,12 @@ final class GroupAdministrator {
         if (successor.equals(address)) {
             return;
         }
-        if (!probeVerifiedPeer(successor).getHasDiskSpace()) {
+        ProbeResponse successorState = probeVerifiedPeer(successor);
+        if (!successorState.getHasDiskSpace()) {
             throw LeaseFsException.create(UNAVAILABLE, "the disk of metadata server %s is nearly full", successor);
+        }
+        if (successorState.getHasStalledImages()) {
+            throw LeaseFsException.create(UNAVAILABLE, "metadata server %s cannot store an image", successor);
         }
         startTransfer();
         while (probeVerifiedPeer(successor).getLastLogIndex() < ownState.get().getLastLogIndex()) {

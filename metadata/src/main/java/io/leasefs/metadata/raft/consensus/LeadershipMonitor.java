@@ -1,5 +1,6 @@
 package io.leasefs.metadata.raft.consensus;
 
+import org.jspecify.annotations.Nullable;
 import com.alipay.sofa.jraft.util.Utils;
 import io.leasefs.metadata.raft.MemberContext;
 import io.leasefs.metadata.raft.jraft.MemberNode;
@@ -16,7 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Replaces a leader that cannot serve. As a follower it starts an election after the leader's silence, and as a leader
- * it transfers the leadership when its link or disk is slow, its disk is nearly full, a follower finishes the replay
+ * it transfers the leadership when its link or disk is slow, its disk is nearly full, its images have stalled, a follower finishes the replay
  * first, its event loop stalls, or it is cut off from the chunk servers or the clients. It has its own thread, because the member's other periodic work blocks on that disk.
  */
 final class LeadershipMonitor implements AutoCloseable {
@@ -85,11 +86,11 @@ final class LeadershipMonitor implements AutoCloseable {
 
     /**
      * A leader serves only after it has applied its whole log, so a member that has just restarted delays its candidacy
-     * in favor of the others. So does a member whose vote may still elect a leader.
+     * in favor of the others. So does a member whose images have stalled, or whose vote may still elect a leader.
      */
     boolean isCandidacyDeferred() {
         return node.isSupportingCandidate()
-                || (hasBacklog() && Utils.monotonicMs() - node.getLastContactMillis() < MAX_DEFERRAL_MILLIS);
+                || ((hasBacklog() || admissionControl.hasStalledImages()) && Utils.monotonicMs() - node.getLastContactMillis() < MAX_DEFERRAL_MILLIS);
     }
 
     private boolean hasBacklog() {
@@ -113,13 +114,13 @@ final class LeadershipMonitor implements AutoCloseable {
                             state.getLog().getLastLogIndex(),
                             state.getImageStore().getLastSnapshotIndex()),
                     nowMillis);
+            String reason = findStorageProblem(isDiskSlow);
             if (!node.isLeader(false)) {
                 watchdog.checkSilence(state.getTerm(), node.getLastContactMillis(), nowMillis);
             } else if (bridge.isLeader()
                     && nowMillis >= nextHandoverMillis
-                    && (isDiskSlow || !admissionControl.hasDiskSpace())) {
+                    && reason != null) {
                 nextHandoverMillis = nowMillis + HANDOVER_INTERVAL_MILLIS;
-                String reason = isDiskSlow ? "disk is slower than those of the followers" : "disk is nearly full";
                 memberAddresses.stream()
                         .filter(peer -> !peer.equals(context.address()))
                         .forEach(peer -> Thread.startVirtualThread(() -> tryHandOver(peer, reason)));
@@ -142,6 +143,16 @@ final class LeadershipMonitor implements AutoCloseable {
         } catch (RuntimeException | Error e) {
             context.onFatalError().accept(e);
         }
+    }
+
+    private @Nullable String findStorageProblem(boolean isDiskSlow) {
+        if (isDiskSlow) {
+            return "disk is slower than those of the followers";
+        }
+        if (!admissionControl.hasDiskSpace()) {
+            return "disk is nearly full";
+        }
+        return admissionControl.hasStalledImages() ? "images fail or hang" : null;
     }
 
     private void checkService(List<String> memberAddresses) {
@@ -184,7 +195,7 @@ final class LeadershipMonitor implements AutoCloseable {
                         thread);
     }
 
-    /** The first peer that answers and has free space gets the leadership. */
+    /** The first peer that answers and can store its log and images gets the leadership. */
     private void tryHandOver(String peer, String reason) {
         try {
             administrator.transferLeadership(peer);

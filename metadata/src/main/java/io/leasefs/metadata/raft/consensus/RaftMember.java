@@ -259,6 +259,7 @@ final class RaftMember implements AutoCloseable {
                 .setGeneration(bridge.getGeneration())
                 .setIsConfiguredAlone(context.getPeerAddresses().isEmpty())
                 .setHasDiskSpace(admissionControl.hasDiskSpace())
+                .setHasStalledImages(admissionControl.hasStalledImages())
                 .setAppliedIndex(bridge.getAppliedIndex())
                 .setMembership(gate.getLatestMembership(readLoggedMembership()))
                 .build();
