@@ -1,6 +1,5 @@
 package io.leasefs.metadata;
 
-import io.leasefs.metadata.report.ServerState;
 import com.google.protobuf.ByteString;
 import io.leasefs.metadata.access.AccessFilter;
 import io.leasefs.metadata.access.TokenConnectionLimit;
@@ -23,6 +22,7 @@ import io.leasefs.metadata.raft.backup.BackupScheduler;
 import io.leasefs.metadata.raft.backup.BackupSource;
 import io.leasefs.metadata.report.LocationStore;
 import io.leasefs.metadata.report.ReportAcceptor;
+import io.leasefs.metadata.report.ServerState;
 import io.leasefs.metadata.rpc.ClientConnection;
 import io.leasefs.metadata.rpc.Leader;
 import io.leasefs.metadata.rpc.MembershipAnnouncer;

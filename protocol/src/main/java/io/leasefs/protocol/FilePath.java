@@ -63,7 +63,9 @@ public record FilePath(ImmutableList<String> names) {
     /** Is {@link #startsWith} for two paths as {@link #toString} returns them, of any length. */
     public static boolean isAtOrBelow(String path, String ancestor) {
         return path.startsWith(ancestor)
-                && (ancestor.length() == 1 || path.length() == ancestor.length() || path.charAt(ancestor.length()) == '/');
+                && (ancestor.length() == 1
+                        || path.length() == ancestor.length()
+                        || path.charAt(ancestor.length()) == '/');
     }
 
     public boolean isRoot() {

@@ -304,7 +304,9 @@ final class LeaderChannel implements MetadataPeer.Listener {
 
     /** Unless it is recorded, NO_SPACE refuses one attempt of an edit, and an earlier attempt may have committed. */
     private static boolean isInconclusiveRefusal(MetadataCall call, MetadataResponse response) {
-        return response.getFailure().getCode() == ErrorCode.NO_SPACE && call.request.getIsRetry() && !response.getIsRecordedResult();
+        return response.getFailure().getCode() == ErrorCode.NO_SPACE
+                && call.request.getIsRetry()
+                && !response.getIsRecordedResult();
     }
 
     private static boolean isAbandoned(MetadataCall call) {

@@ -218,7 +218,11 @@ public enum AlertKind {
     RETENTION_DELAYED(
             WARNING,
             "the named directory's expired files are kept, because it has used its share of the [trash](../guides/retention-and-trash.md)",
-            "check the periods; then **`trash empty`**, or raise `trash.max.files`"),
+            "check the periods; then **`trash empty`**, or raise `trash.max.files` or the heap"),
+    TRASH_HEAP_FULL(
+            WARNING,
+            "deleted files were [purged early](../guides/retention-and-trash.md) in the last hour, because the trash has used its share of the leader's heap",
+            "give every metadata server a larger heap, or shorten `trash.period`"),
     CLUSTER_FULL(
             CRITICAL,
             "fewer than three chunk servers in service have space for a chunk on one disk",

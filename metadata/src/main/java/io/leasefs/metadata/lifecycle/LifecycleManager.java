@@ -98,7 +98,7 @@ public final class LifecycleManager {
 
     /** Sets {@code trash} and {@code quotas}, and adds {@code alerts}. */
     public void describeLifecycle(ClusterStatus.Builder status) {
-        purger.describeTrash(status);
+        purger.describeTrash(status, clock.getMillis());
         List<String> fullPaths = namespace.getQuotas().describeQuotas(status);
         if (!fullPaths.isEmpty()) {
             status.addAlerts(

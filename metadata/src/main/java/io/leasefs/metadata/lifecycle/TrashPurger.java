@@ -1,6 +1,8 @@
 package io.leasefs.metadata.lifecycle;
 
 import com.google.common.collect.Iterables;
+import io.leasefs.metadata.alert.AlertKind;
+import io.leasefs.metadata.alert.Alerts;
 import io.leasefs.metadata.config.TrashSettings;
 import io.leasefs.metadata.namespace.HeapLimits;
 import io.leasefs.metadata.namespace.MetadataState;
@@ -44,6 +46,7 @@ final class TrashPurger {
     private long spaceReturnEndMillis;
     private long evictedEntryCount;
     private long nextWarningMillis;
+    private long heapAlertEndMillis = Long.MIN_VALUE;
 
     TrashPurger(MetadataState state, TrashSettings settings, HeapLimits heapLimits, ShortageEstimator estimator) {
         this.state = state;
@@ -102,6 +105,9 @@ final class TrashPurger {
                 exceedsHeapLimit ? "the trash exceeded its share of the heap" : "the trash exceeded trash.max.files";
         List<Long> entryIds = chooseEvictions(usage, needsEviction, _ -> recordEviction(clockMillis, cause));
         exemptTrees.forEach(usage::addEntry);
+        if (exceedsHeapLimit && !entryIds.isEmpty()) {
+            heapAlertEndMillis = clockMillis + WARNING_INTERVAL_MILLIS;
+        }
         return entryIds;
     }
 
@@ -132,7 +138,13 @@ final class TrashPurger {
         return clockMillis < spaceReturnEndMillis;
     }
 
-    void describeTrash(ClusterStatus.Builder status) {
+    void describeTrash(ClusterStatus.Builder status, long clockMillis) {
+        if (clockMillis < heapAlertEndMillis) {
+            status.addAlerts(Alerts.createAlert(
+                    AlertKind.TRASH_HEAP_FULL,
+                    "Deleted files were purged early in the last hour, because the trash has used its share of the metadata leader's heap.",
+                    "Give every metadata server a larger heap, or shorten trash.period."));
+        }
         status.setTrash(TrashStatus.newBuilder()
                 .setEntryCount(trash.getEntries().size())
                 .setFileCount(trash.getFileCount())

@@ -1,6 +1,5 @@
 package io.leasefs.metadata.namespace;
 
-import java.util.Arrays;
 import io.leasefs.metadata.namespace.TokenTable.TokenEntry;
 import io.leasefs.metadata.wire.FeedRecord;
 import io.leasefs.protocol.FilePath;
@@ -8,6 +7,7 @@ import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.FeedDirectory;
 import io.leasefs.protocol.wire.FeedDirectoryPage;
 import io.leasefs.protocol.wire.ListFeedDirectories;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +67,8 @@ public final class FeedDirectories {
         }
         FilePath path = FilePath.parse(filePath);
         FilePath parent = path.getPrefix(path.names().size() - 1);
-        int mismatchIndex = Arrays.mismatch(name.names().toArray(), parent.names().toArray());
+        int mismatchIndex =
+                Arrays.mismatch(name.names().toArray(), parent.names().toArray());
         FilePath directory = mismatchIndex < 0 ? parent : parent.getPrefix(mismatchIndex);
         return feed.getName().contains("%") && !directory.isRoot() ? directory : parent;
     }

@@ -365,7 +365,9 @@ public final class MetadataState {
                 sessions.applyOnce(
                         edit.getRecordRefusal().getRequest(),
                         getLogFormatVersion(),
-                        () -> MetadataResponse.newBuilder().setFailure(edit.getRecordRefusal().getFailure()).build());
+                        () -> MetadataResponse.newBuilder()
+                                .setFailure(edit.getRecordRefusal().getFailure())
+                                .build());
             case OPEN_SESSION -> {
                 tokens.checkSessionOwner(edit.getOwnerTokenHash());
                 sessions.checkCapacity(edit.getOwnerTokenHash(), getLogFormatVersion());

@@ -1,6 +1,5 @@
 package io.leasefs.metadata.rpc;
 
-import io.leasefs.protocol.Protocols;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.leasefs.metadata.log.Responses;
@@ -8,6 +7,7 @@ import io.leasefs.metadata.namespace.ChangeLog;
 import io.leasefs.metadata.namespace.LogFormat;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.protocol.FilePath;
+import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.EventLoop;

@@ -1,6 +1,5 @@
 package io.leasefs.metadata.rpc;
 
-import io.leasefs.protocol.wire.FeedDefinition;
 import io.leasefs.metadata.namespace.FeedTable;
 import io.leasefs.metadata.namespace.HoldTable;
 import io.leasefs.metadata.namespace.IngestTable;
@@ -9,8 +8,10 @@ import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.namespace.Namespace;
 import io.leasefs.metadata.namespace.ObjectEditor;
 import io.leasefs.protocol.wire.ChangeFeeds;
+import io.leasefs.protocol.wire.ClaimFeed;
 import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.EditRequest;
+import io.leasefs.protocol.wire.FeedDefinition;
 import io.leasefs.protocol.wire.FeedEdit;
 import io.leasefs.protocol.wire.ObjectEdit;
 
@@ -73,7 +74,9 @@ record EditGrowth(long byteCount, boolean mayAddTrashEntry) {
     /** The recorder of a known feed can always claim it again. */
     private static long estimateFeedBytes(FeedTable feeds, FeedEdit edit) {
         boolean isGrowth = switch (edit.getOperationCase()) {
-            case CLAIM, JOIN_FILE_ID -> feeds.findFeed(edit.getName()) == null;
+            case CLAIM, JOIN_FILE_ID ->
+                !(edit.hasClaim() && edit.getClaim().getMode() == ClaimFeed.Mode.INSPECT)
+                        && feeds.findFeed(edit.getName()) == null;
             case REPORT -> edit.getReport().hasRaiseAlert();
             case INTERRUPTED_FILE_ID, DISMISS, OPERATION_NOT_SET -> false;
         };

@@ -1,6 +1,5 @@
 package io.leasefs.metadata.rpc;
 
-import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.ingest.IngestManager;
 import io.leasefs.metadata.lease.EpochSteps;
@@ -25,6 +24,7 @@ import io.leasefs.metadata.wire.LogEntry;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.ClusterStatus;
+import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.FeedStatus;
 import io.leasefs.protocol.wire.LeaseId;

@@ -10,6 +10,7 @@ import io.leasefs.metadata.namespace.TrashEntry;
 import io.leasefs.metadata.namespace.TrashIndex;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.InodeIds;
+import io.leasefs.protocol.wire.Alert;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.Delete;
 import io.leasefs.protocol.wire.EditRequest;
@@ -54,7 +55,8 @@ class TrashHeapTest {
                 .map(TrashEntry::name)
                 .contains("/door/precious");
         ClusterStatus.Builder status = ClusterStatus.newBuilder();
-        purger.describeTrash(status);
+        purger.describeTrash(status, FILE_COUNT);
+        assertThat(status.getAlertsList()).map(Alert::getKind).containsExactly("trash_heap_full");
         assertThat(status.getTrash().getEvictedEntryCount())
                 .isEqualTo(FILE_COUNT + 1 - trash.getEntries().size());
     }

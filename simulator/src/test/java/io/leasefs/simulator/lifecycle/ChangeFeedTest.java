@@ -1,7 +1,5 @@
 package io.leasefs.simulator.lifecycle;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,7 +10,9 @@ import io.leasefs.protocol.error.PermissionDeniedException;
 import io.leasefs.protocol.security.Permission;
 import io.leasefs.testkit.SimulatedNode;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class ChangeFeedTest extends LifecycleFixture {

@@ -16,7 +16,9 @@ class LeaderContactsTest extends ScenarioFixture {
 
         network.partitionHosts(
                 List.of(leader.getHost()),
-                cluster.getChunkServers().stream().map(SimulatedChunkServer::getHost).toList());
+                cluster.getChunkServers().stream()
+                        .map(SimulatedChunkServer::getHost)
+                        .toList());
         runForSeconds(3);
 
         assertThat(leader.getStateMachine().getContacts().getChunkServerCount()).isZero();

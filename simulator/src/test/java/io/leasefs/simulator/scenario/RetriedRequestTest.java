@@ -1,22 +1,22 @@
 package io.leasefs.simulator.scenario;
 
-import io.leasefs.client.QuotaClient;
-import io.leasefs.protocol.wire.Quota;
-import io.leasefs.protocol.error.NoSpaceException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.leasefs.simulator.scenario.Messages.EDIT_RESULT;
 import static io.leasefs.simulator.scenario.Messages.matchDestination;
 import static io.leasefs.simulator.scenario.Messages.matchSource;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.leasefs.client.QuotaClient;
 import io.leasefs.client.write.AsyncWriter;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.wire.Edit;
+import io.leasefs.protocol.error.NoSpaceException;
 import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.MakeDirectory;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.Quota;
 import io.leasefs.testkit.Envelope;
 import io.leasefs.testkit.MessageRule;
 import io.leasefs.testkit.servers.SimulatedMetadataServer;
@@ -120,7 +120,8 @@ class RetriedRequestTest extends ScenarioFixture {
         } else {
             listFollowers().forEach(follower -> follower.getLogMember().setOutOfSpace(true));
         }
-        MessageRule lostRequest = network.dropMessages(Envelope.matchMessage(MetadataRequest.class, MetadataRequest::hasEdit))
+        MessageRule lostRequest = network.dropMessages(
+                        Envelope.matchMessage(MetadataRequest.class, MetadataRequest::hasEdit))
                 .limitMatches(1);
         CompletableFuture<AsyncWriter> creation = client.getAsyncClient().createFile("/full/file");
         waitForMatch(lostRequest);
@@ -143,9 +144,11 @@ class RetriedRequestTest extends ScenarioFixture {
                 .setRequestId(1)
                 .setMakeDirectory(MakeDirectory.newBuilder().setPath("/refused"));
         leader.getLogMember().setOutOfSpace(true);
-        assertThat(cluster.waitForResult(connection.sendRequest(request)).getIsRecordedResult()).isFalse();
+        assertThat(cluster.waitForResult(connection.sendRequest(request)).getIsRecordedResult())
+                .isFalse();
         runForSeconds(1);
-        assertThat(cluster.waitForResult(connection.sendRequest(request)).getIsRecordedResult()).isTrue();
+        assertThat(cluster.waitForResult(connection.sendRequest(request)).getIsRecordedResult())
+                .isTrue();
 
         leader.getLogMember().setOutOfSpace(false);
         MetadataResponse response = cluster.waitForResult(connection.sendRequest(request.setIsRetry(false)));

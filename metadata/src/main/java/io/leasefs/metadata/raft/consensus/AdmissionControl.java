@@ -78,7 +78,8 @@ final class AdmissionControl {
     }
 
     private boolean exceedsBacklog(double throttleFactor) {
-        return imageScheduler.getBacklogBytes() > throttleFactor * imageScheduler.getLimits().throttleBytes();
+        return imageScheduler.getBacklogBytes()
+                > throttleFactor * imageScheduler.getLimits().throttleBytes();
     }
 
     private long getMissingBytes() {

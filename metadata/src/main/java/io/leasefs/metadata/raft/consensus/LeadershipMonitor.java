@@ -1,6 +1,5 @@
 package io.leasefs.metadata.raft.consensus;
 
-import org.jspecify.annotations.Nullable;
 import com.alipay.sofa.jraft.util.Utils;
 import io.leasefs.metadata.raft.MemberContext;
 import io.leasefs.metadata.raft.jraft.MemberNode;
@@ -12,6 +11,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -90,7 +90,8 @@ final class LeadershipMonitor implements AutoCloseable {
      */
     boolean isCandidacyDeferred() {
         return node.isSupportingCandidate()
-                || ((hasBacklog() || admissionControl.hasStalledImages()) && Utils.monotonicMs() - node.getLastContactMillis() < MAX_DEFERRAL_MILLIS);
+                || ((hasBacklog() || admissionControl.hasStalledImages())
+                        && Utils.monotonicMs() - node.getLastContactMillis() < MAX_DEFERRAL_MILLIS);
     }
 
     private boolean hasBacklog() {
@@ -117,9 +118,7 @@ final class LeadershipMonitor implements AutoCloseable {
             String reason = findStorageProblem(isDiskSlow);
             if (!node.isLeader(false)) {
                 watchdog.checkSilence(state.getTerm(), node.getLastContactMillis(), nowMillis);
-            } else if (bridge.isLeader()
-                    && nowMillis >= nextHandoverMillis
-                    && reason != null) {
+            } else if (bridge.isLeader() && nowMillis >= nextHandoverMillis && reason != null) {
                 nextHandoverMillis = nowMillis + HANDOVER_INTERVAL_MILLIS;
                 memberAddresses.stream()
                         .filter(peer -> !peer.equals(context.address()))

@@ -177,7 +177,8 @@ final class MemberService implements AutoCloseable {
                                     append.getTerm(),
                                     append.getPrevLogIndex() + 1,
                                     append.getEntries(0).getTerm())) -> createRefusal("this member has diverged");
-            // Heartbeats and the first entry of a term have no data, so the member still takes part in elections and reads.
+            // Heartbeats and the first entry of a term have no data, so the member still takes part in elections and
+            // reads.
             case AppendEntriesRequest append
             when !append.getData().isEmpty() && member.getAdmissionControl().isLogFull() ->
                 createRefusal("the log of this member is full until it has stored an image");

@@ -27,7 +27,8 @@ class StalledImageTest {
             group.commitEntries(1);
             TestMember leader = group.waitForLeader();
             leader.stateMachine.writesBadImages = !doImagesHang;
-            leader.stateMachine.imageRelease = doImagesHang ? new CompletableFuture<>() : CompletableFuture.completedFuture(null);
+            leader.stateMachine.imageRelease =
+                    doImagesHang ? new CompletableFuture<>() : CompletableFuture.completedFuture(null);
 
             group.commitEntries(60);
 
@@ -44,7 +45,8 @@ class StalledImageTest {
             group.commitEntries(1);
             TestMember follower = group.getOtherMembers(group.waitForLeader()).getFirst();
             follower.stateMachine.imageRelease = new CompletableFuture<>();
-            group.commitEntriesUntil("the follower reaches its limit", () -> follower.stateMachine.entries.size() >= 43);
+            group.commitEntriesUntil(
+                    "the follower reaches its limit", () -> follower.stateMachine.entries.size() >= 43);
             long logBytes = follower.getLogSizeBytes();
 
             group.commitEntries(100);
