@@ -6,6 +6,6 @@
 
 **Fix.** After 5 s of absence, a chunk with one reachable replica counts as having one, and gets one urgent copy. A maintenance alone starts none.
 
-**Cost.** If one of two zones is cut off for longer, half of all chunks are copied within the other, at `copy.rate` and down to half of the headroom. The surplus is deleted on its return.
+**Cost.** If one of two zones is cut off for longer, half of all chunks are copied within the other, at `copy.rate` and down to the headroom, for which the trash is purged. The surplus is deleted on its return.
 
 **Test.** `LastReplicaTest`.

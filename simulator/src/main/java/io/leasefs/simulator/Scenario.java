@@ -11,7 +11,8 @@ enum Scenario {
     LATE_CREATE,
     OLD_REPLICA,
     EXCESS_DAMAGE,
-    DEGRADED_CLUSTER;
+    DEGRADED_CLUSTER,
+    ZONE_OUTAGE;
 
     /** No server of another cluster may be running on {@code scheduler}. */
     void runScenario(Scheduler scheduler, RunStatistics statistics) {
@@ -25,6 +26,7 @@ enum Scenario {
                 case EXCESS_DAMAGE ->
                     statistics.countEvent("excess damage, " + ExcessDamageScenario.runScenario(scheduler));
                 case DEGRADED_CLUSTER -> DegradedClusterScenario.runScenario(scheduler);
+                case ZONE_OUTAGE -> ZoneOutageScenario.runScenario(scheduler);
             }
         } catch (LeaseFsException error) {
             throw new InvariantViolation(

@@ -32,8 +32,9 @@ public final class FsckCommand extends ClientCommand {
                     unprovenCount);
         }
         if (underReplicatedCount + missingCount > 0) {
-            throw new IOException("%d chunks under %s lack three current replicas; see 'leasefs admin status'"
-                    .formatted(underReplicatedCount + missingCount, path));
+            throw new IOException(
+                    "%d chunks under %s lack three current replicas or a second zone; see 'leasefs admin status'"
+                            .formatted(underReplicatedCount + missingCount, path));
         }
     }
 

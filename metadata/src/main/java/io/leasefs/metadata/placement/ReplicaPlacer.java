@@ -71,9 +71,15 @@ public final class ReplicaPlacer<C extends PlacementCandidate> {
     /** Returns whether a new pipeline need not be {@linkplain Topology#isConcentrated concentrated}. */
     public boolean canSpreadPipeline() {
         return canPlacePipeline()
-                && !topology.isConcentrated(candidates.stream()
-                        .filter(candidate -> !candidate.isHung() && !candidate.isCutOff())
-                        .toList());
+                && candidates.stream()
+                                .filter(candidate -> !candidate.isHung() && !candidate.isCutOff())
+                                .map(PlacementCandidate::getFailureDomain)
+                                .filter(domain -> !topology.isMismatched(domain))
+                                .map(topology::getSpreadDomain)
+                                .distinct()
+                                .limit(2)
+                                .count()
+                        == 2;
     }
 
     public boolean hasCandidateOtherThan(C server) {
@@ -122,7 +128,9 @@ public final class ReplicaPlacer<C extends PlacementCandidate> {
         List<C> preferredMembers = new ArrayList<>(0);
         for (long storageId : Iterables.limit(request.getPreferredStorageIdsList(), Protocols.REPLICA_COUNT)) {
             C member = candidatesById.get(storageId);
-            if (member != null && constraints.computeServerPenalty(member) == 0) {
+            if (member != null
+                    && constraints.computeServerPenalty(member) == 0
+                    && !isClearlyFuller(member, candidates.get(random.nextInt(candidates.size())))) {
                 preferredMembers.add(member);
             }
         }
@@ -148,6 +156,11 @@ public final class ReplicaPlacer<C extends PlacementCandidate> {
         return members;
     }
 
+    /** A series of files would otherwise inherit its servers until they are full. */
+    private static boolean isClearlyFuller(PlacementCandidate preferred, PlacementCandidate other) {
+        return preferred.getAvailableFraction() < other.getAvailableFraction() - TOLERATED_FILL_DIFFERENCE;
+    }
+
     private List<C> placeOnAnyServers(
             AllocatePipeline request, PipelineConstraints constraints, long wallClockMillis, RandomGenerator random) {
         List<C> members = new ArrayList<>(Protocols.REPLICA_COUNT);
@@ -165,10 +178,11 @@ public final class ReplicaPlacer<C extends PlacementCandidate> {
             }
             if (members.size() < request.getPreferredStorageIdsCount()) {
                 C preferred = candidatesById.get(request.getPreferredStorageIds(members.size()));
-                member =
-                        preferred != null && penaltyFunction.applyAsInt(preferred) <= penaltyFunction.applyAsInt(member)
-                                ? preferred
-                                : member;
+                member = preferred != null
+                                && !isClearlyFuller(preferred, member)
+                                && penaltyFunction.applyAsInt(preferred) <= penaltyFunction.applyAsInt(member)
+                        ? preferred
+                        : member;
             }
             members.add(member);
         }

@@ -122,7 +122,7 @@ final class CopyPlanner {
                 && entry != null
                 && scope.getNanos() >= entry.graceEndNanos
                 && entry.copyAttempts.isReady(scope.getNanos())) {
-            startCopy(CopyPriority.URGENT, chunkId, chunk, holders, entry.copyAttempts);
+            startCopy(CopyPriority.LAST_REACHABLE, chunkId, chunk, holders, entry.copyAttempts);
         }
         return true;
     }

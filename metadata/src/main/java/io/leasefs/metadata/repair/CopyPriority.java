@@ -6,6 +6,8 @@ public enum CopyPriority {
     RECOVERY,
     /** Its source is the last replica. It leaves half of the headroom, so that it never trades a possible loss for a certain one. */
     URGENT,
+    /** Its source is the last reachable replica. The others may return, so it leaves the headroom. */
+    LAST_REACHABLE,
     /** The close of a salvaged file waits for it. It leaves the headroom. */
     SALVAGE,
     /** It replaces a lost replica, or adds a failure domain. It leaves the headroom. */

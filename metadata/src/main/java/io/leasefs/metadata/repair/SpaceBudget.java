@@ -148,7 +148,7 @@ public final class SpaceBudget {
         return switch (priority) {
             case RECOVERY -> 0;
             case URGENT -> headroomBytes / 2;
-            case SALVAGE, REPAIR -> headroomBytes;
+            case LAST_REACHABLE, SALVAGE, REPAIR -> headroomBytes;
             case BACKGROUND -> Math.max(2 * minBytes, headroomBytes);
         };
     }

@@ -77,12 +77,13 @@ final class CapacityMonitor {
         if (copies.getWait() != RepairStatus.Wait.SPACE) {
             return 0;
         }
-        double requiredBytes = copies.getBudget().getHeadroomBytes();
+        double requiredBytes = 0;
         double capacityBytes = 1;
         for (ServerState server : listUsableServers()) {
-            requiredBytes += (double) scope.directory().getChunkSizeBytes()
-                    * REPAIR_CHUNKS_PER_DISK
-                    * server.getWorkingDiskCount();
+            requiredBytes += copies.getBudget().computeHeadroomBytes(server, CopyPriority.REPAIR)
+                    + (double) scope.directory().getChunkSizeBytes()
+                            * REPAIR_CHUNKS_PER_DISK
+                            * server.getWorkingDiskCount();
             capacityBytes += (double) server.getUsage().getCapacityBytes();
         }
         return requiredBytes / capacityBytes;
@@ -97,7 +98,7 @@ final class CapacityMonitor {
         if (storage.getRepair().getWait() == RepairStatus.Wait.SPACE) {
             status.addAlerts(createAlert(
                     AlertKind.REPAIR_WAITS_FOR_SPACE,
-                    "Repair waits for space, because it leaves %s free for live feeds. Chunks with one replica may use half of that.%s"
+                    "Repair waits for space, because it leaves %s free for live feeds. A chunk whose other holders are dead may use half of that.%s"
                             .formatted(
                                     ByteCounts.formatRounded(storage.getRepair().getHeadroomBytes()),
                                     Alerts.describeTimeUntilFull(storage)),

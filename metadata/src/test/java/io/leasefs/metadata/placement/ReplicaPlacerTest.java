@@ -46,6 +46,15 @@ class ReplicaPlacerTest {
                 .hasSize(3);
     }
 
+    @Test
+    void leavesPreferredServerThatIsClearlyFullerThanOthers() {
+        List<FakeServer> servers = createServers(60, index -> "rack-" + index % 10);
+        servers.get(6).availableFraction = 0.5;
+
+        assertThat(placePipeline(servers, AllocatePipeline.newBuilder().addAllPreferredStorageIds(List.of(7L, 8L, 9L))))
+                .doesNotContain(servers.get(6));
+    }
+
     /** With three domains, avoiding one puts two replicas into another. A single silent server does not justify that. */
     @ParameterizedTest
     @CsvSource({"6, 1, 0", "3, 1, 1", "3, 2, 0"})
