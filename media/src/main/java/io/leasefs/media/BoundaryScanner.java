@@ -143,6 +143,11 @@ public final class BoundaryScanner {
         }
 
         @Override
+        public void addUntimedFrame() {
+            timer.addUntimedFrame();
+        }
+
+        @Override
         public void correctDuration(long durationMillis) {
             timer.correctDuration(durationMillis);
         }

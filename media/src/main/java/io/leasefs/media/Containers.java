@@ -1,5 +1,7 @@
 package io.leasefs.media;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.util.regex.Pattern;
 import com.google.protobuf.ByteString;
 import io.leasefs.media.matroska.MatroskaContainer;
 import io.leasefs.media.mp4.Mp4Container;
@@ -16,7 +18,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Recognizes the {@link Container} of a stored file. */
 public final class Containers {
+    /** The count of bytes that {@link #startsOtherStream} needs. */
+    public static final int SIGNATURE_BYTES = 8;
+
     private static final int MAX_UNIT_BYTES = 64 << 20;
+
+    private static final Pattern SIGNATURE = Pattern.compile("(?s)\\x00...(ftyp|moov)|\\x1A\\x45\\xDF\\xA3|G");
 
     private Containers() {}
 
@@ -31,6 +38,11 @@ public final class Containers {
         scanner.scanBytes(head);
         scanner.endInput(true);
         return TransportStreamContainer.parseHeader(scanner.getPosition().header(), Containers::readFirstKeyFrame);
+    }
+
+    /** Returns whether {@code bytes} start another stream, if the bytes before them are MP4 or Matroska. */
+    public static boolean startsOtherStream(ByteBuffer bytes) {
+        return SIGNATURE.matcher(ISO_8859_1.decode(bytes.duplicate())).lookingAt();
     }
 
     private static ByteString readFirstKeyFrame(ByteString header, InputStream input, long offset) throws IOException {

@@ -239,6 +239,11 @@ final class SpanClassifier implements ParserListener {
     }
 
     @Override
+    public void addUntimedFrame() {
+        timer.addUntimedFrame();
+    }
+
+    @Override
     public void correctDuration(long durationMillis) {
         timer.correctDuration(durationMillis);
     }

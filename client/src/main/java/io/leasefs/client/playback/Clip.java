@@ -10,9 +10,6 @@ import java.util.List;
 
 /** The footage of a range of time as one playable stream, in the container of its recordings. Close it after use. */
 public final class Clip implements Closeable {
-    /** The headers of this many files are compared before the first byte. A conflict with a later one fails {@link #writeTo}. */
-    private static final int MAX_CHECKED_FILE_COUNT = 8;
-
     private final RunCatalog catalog;
     private final List<Piece> pieces;
     private final Timeline timeline;
@@ -22,13 +19,9 @@ public final class Clip implements Closeable {
         this.catalog = catalog;
         this.pieces = pieces;
         this.timeline = Timeline.fromRuns(pieces.stream().map(Piece::toRun).toList(), range, nowMillis);
-        List<Piece> checkedPieces = pieces.stream()
-                .filter(piece -> !piece.isContinuation())
-                .limit(MAX_CHECKED_FILE_COUNT)
-                .toList();
-        Futures.mapInParallel(checkedPieces, piece -> piece.run().file().getContainer());
-        Container first = pieces.get(0).run().file().requireContainer();
-        for (Piece piece : checkedPieces) {
+        Futures.mapInParallel(pieces, piece -> piece.run().getContainer());
+        Container first = pieces.get(0).run().requireContainer();
+        for (Piece piece : pieces) {
             PieceWriter.checkContainer(first, piece);
         }
         this.format = first.getFormat();

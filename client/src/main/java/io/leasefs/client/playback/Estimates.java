@@ -1,18 +1,17 @@
 package io.leasefs.client.playback;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeMap;
+import com.google.common.collect.TreeRangeMap;
 import io.leasefs.client.FootageClient;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /** Times for files without capture times: a file ends at its modification time, and lasts as long as its timestamps say. */
 final class Estimates {
-    /** Of more files, a sample is read, and the others get the bit rate of their predecessor in it. */
-    private static final int MAX_PROBED_FILE_COUNT = 32;
-
     private static final int FIRST_PROBE_BYTES = 64 << 10;
     private static final int MAX_PROBE_BYTES = 16 << 20;
     private static final int MAX_SEARCH_STEP_COUNT = 8;
@@ -22,7 +21,7 @@ final class Estimates {
 
     private Estimates() {}
 
-    static List<Run> estimateRuns(List<Recording> untimedFiles, long fromMillis, long toMillis) throws IOException {
+    static List<Run> estimateRuns(List<Recording> untimedFiles, List<Run> markedRuns, long fromMillis, long toMillis) throws IOException {
         var files = new ArrayList<Recording>();
         for (Recording file : untimedFiles.stream()
                 .sorted(Comparator.comparingLong(Estimates::getEndMillis))
@@ -35,19 +34,19 @@ final class Estimates {
                 }
             }
         }
-        int stride = (files.size() + MAX_PROBED_FILE_COUNT - 1) / MAX_PROBED_FILE_COUNT;
-        List<Recording> probedFiles = IntStream.range(0, files.size())
-                .filter(index -> index % stride == 0)
-                .mapToObj(files::get)
-                .toList();
-        List<Double> millisPerByte = Futures.mapInParallel(probedFiles, Estimates::probeMillisPerByte);
+        List<Double> millisPerByte = Futures.mapInParallel(
+                files, file -> probeMillisPerByte(file).whenComplete((result, error) -> file.closeReader()));
+        RangeMap<Long, Run> runsByTime = TreeRangeMap.create();
+        markedRuns.stream()
+                .sorted(Comparator.comparingLong((Run run) -> run.file().getFileId()).reversed())
+                .forEach(run -> runsByTime.put(Range.closedOpen(run.startMillis(), run.endMillis()), run));
         var runs = new ArrayList<Run>();
         for (int index = 0; index < files.size(); index++) {
             Recording file = files.get(index);
             long length = readLength(file);
-            long durationMillis = Math.round(millisPerByte.get(index / stride) * length);
-            if (durationMillis > 0) {
-                long endMillis = getEndMillis(file);
+            long durationMillis = Math.round(millisPerByte.get(index) * length);
+            long endMillis = durationMillis > 0 ? findEndBeforeMarks(file, durationMillis, runsByTime) : 0;
+            if (endMillis > 0) {
                 runs.add(new Run(
                         file,
                         0,
@@ -57,10 +56,26 @@ final class Estimates {
                         true,
                         true,
                         file.getEntry().getIsOpen(),
-                        0));
+                        0,
+                        0,
+                        null));
             }
         }
         return runs;
+    }
+
+    /**
+     * An estimate never shares a time with marks. A file that is older than the marked ones has been closed late, and ends where they start.
+     * A newer one is an upload of other footage, for which this returns 0.
+     */
+    private static long findEndBeforeMarks(Recording file, long durationMillis, RangeMap<Long, Run> runsByTime) {
+        long endMillis = getEndMillis(file);
+        // The start of the estimate is inexact.
+        long startMillis = endMillis - durationMillis + Math.min(MARGIN_MILLIS, durationMillis / 2);
+        for (Run run : runsByTime.subRangeMap(Range.closedOpen(startMillis, endMillis)).asMapOfRanges().values()) {
+            endMillis = run.file().getFileId() < file.getFileId() ? 0 : Math.min(endMillis, run.startMillis());
+        }
+        return endMillis;
     }
 
     /** Returns a frame, fragment or cluster shortly before {@code timeMillis}. */
@@ -94,7 +109,7 @@ final class Estimates {
                     Math.max(low.timeMillis(), timeMillis - (isBefore ? (stepCount + 1) * MARGIN_MILLIS / 2 : 0));
             return probeTimestamps(run.file(), MarkSearch.interpolateOffset(low, high, targetMillis), FIRST_PROBE_BYTES)
                     .thenCombine(
-                            run.file().getContainer(),
+                            run.getContainer(),
                             (timestamps, container) -> timestamps.stream()
                                     .map(cut -> new Cut(
                                             cut.offset(),
@@ -122,7 +137,7 @@ final class Estimates {
     /** Returns 0 for a file without a supported container, or without two timestamps. */
     private static CompletableFuture<Double> probeMillisPerByte(Recording file) {
         return file.getReader()
-                .thenCompose(reader -> file.getContainer()
+                .thenCompose(reader -> file.getContainer(0)
                         .thenCompose(container -> probeTimestamps(file, 0, FIRST_PROBE_BYTES)
                                 .thenCombine(probeTimestamps(file, -1, FIRST_PROBE_BYTES), (head, tail) -> {
                                     if (head.isEmpty()
@@ -143,7 +158,7 @@ final class Estimates {
 
     /** Returns the first timestamps from {@code offset} on, or the last ones of the file for -1, as cuts with the container's times. */
     private static CompletableFuture<List<Cut>> probeTimestamps(Recording file, long offset, int byteCount) {
-        return file.getContainer()
+        return file.getContainer(0)
                 .thenCompose(container -> container.isEmpty()
                         ? CompletableFuture.completedFuture(List.<Cut>of())
                         : file.getReader().thenCompose(reader -> {

@@ -1,5 +1,6 @@
 package io.leasefs.client.playback;
 
+import static java.util.Objects.requireNonNullElse;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Comparators;
@@ -54,7 +55,8 @@ public final class Footage {
     }
 
     public Timeline getTimeline(TimeRange range) throws IOException {
-        try (RunCatalog catalog = loadRuns(range, true)) {
+        // A recorder starts each file at a key frame, so the leader's listing suffices for a file without a pause.
+        try (RunCatalog catalog = loadRuns(range, true, runs -> DecodableRuns.trimRuns(runs, Footage::isPartOfFile))) {
             return Timeline.fromRuns(catalog.getRuns(), range.clampTo(limit), clock.millis());
         }
     }
@@ -66,7 +68,7 @@ public final class Footage {
      * @throws UnplayableFootageException if its container or a codec changes
      */
     public Clip openClip(TimeRange range) throws IOException {
-        RunCatalog catalog = loadRuns(range, true);
+        RunCatalog catalog = loadRuns(range, true, this::trimRuns);
         try {
             List<Piece> pieces = planPieces(catalog, range);
             if (pieces.isEmpty()) {
@@ -85,7 +87,7 @@ public final class Footage {
      * @param includesLiveEnd whether the last group of an open file is listed before it is complete
      */
     public List<Segment> listSegments(TimeRange range, boolean includesLiveEnd) throws IOException {
-        try (RunCatalog catalog = loadRuns(range, false)) {
+        try (RunCatalog catalog = loadRuns(range, false, this::trimRuns)) {
             List<Piece> pieces = planPieces(catalog, range);
             long durationMillis = pieces.stream()
                     .mapToLong(piece -> piece.end().timeMillis() - piece.start().timeMillis())
@@ -100,20 +102,27 @@ public final class Footage {
         }
     }
 
-    /** Returns whether a byte range of the file with {@code fileId} has only its header, or only frames within the limit. */
+    /** Returns whether a byte range of the file with {@code fileId} has only a header, or only frames within the limit. */
     public boolean isWithinLimit(long fileId, long startOffset, long endOffset) throws IOException {
-        try (RunCatalog catalog = loadRuns(limit, false)) {
-            RangeSet<Long> offsets = TreeRangeSet.create();
-            // Which of two overlapping runs a playlist names depends on its range, so each counts by itself.
+        RangeSet<Long> offsets = TreeRangeSet.create();
+        RunCatalog.RunFilter filter = runs -> {
+            List<Run> fileRuns = runs.stream()
+                    .filter(run -> run.file().getFileId() == fileId
+                            && run.endMillis() >= limit.start().toEpochMilli()
+                            && run.startMillis() <= limit.end().toEpochMilli())
+                    .toList();
+            for (Run run : fileRuns) {
+                offsets.add(Range.closedOpen(
+                        run.headerOffset(), run.headerOffset() + run.requireContainer().getHeaderBytes()));
+            }
+            return trimRuns(fileRuns.stream()
+                    .filter(run -> run.startOffset() <= endOffset && run.endOffset() > startOffset)
+                    .toList());
+        };
+        // Which of two overlapping runs a playlist names depends on its range, so each counts by itself.
+        try (RunCatalog catalog = loadRuns(limit, false, filter)) {
             for (Run run : catalog.getRuns()) {
-                for (Piece piece : run.file().getFileId() == fileId
-                        ? PiecePlanner.planPieces(List.of(run), limit, limit, false)
-                        : List.<Piece>of()) {
-                    offsets.add(Range.closedOpen(
-                            0L, (long) run.file().requireContainer().getHeaderBytes()));
-                    offsets.add(Range.closedOpen(
-                            findAllowedStart(piece), piece.end().offset()));
-                }
+                offsets.add(Range.closedOpen(requireNonNullElse(run.reference(), run).startOffset(), run.endOffset()));
             }
             return offsets.encloses(Range.closedOpen(startOffset, endOffset));
         }
@@ -132,11 +141,11 @@ public final class Footage {
             long startMillis =
                     fileId == 0 ? fromMillis : Math.min(fromMillis, clock.millis() - FOLLOW_WINDOW.toMillis());
             TimeRange range = TimeRange.fromMillis(startMillis, Long.MAX_VALUE);
-            try (RunCatalog catalog = loadRuns(range, false)) {
+            try (RunCatalog catalog = loadRuns(range, false, this::trimRuns)) {
                 Piece piece = fileId == 0
                         ? findNewestPiece(catalog, range)
                         : findNextPiece(
-                                PiecePlanner.planPieces(catalog.getRuns(), range, limit, true), fileId, fromMillis);
+                                PiecePlanner.planPieces(catalog.getRuns(), range, true), fileId, fromMillis);
                 if (piece != null) {
                     writer.writePiece(piece, true);
                     fileId = piece.run().file().getFileId();
@@ -172,13 +181,6 @@ public final class Footage {
                 times.hasEnd() ? TimeRange.formatTime(times.end()) : "now");
     }
 
-    /** A playlist has the frames before the first key frame of a run that continues another. */
-    private long findAllowedStart(Piece piece) {
-        return piece.run().startMillis() >= limit.start().toEpochMilli()
-                ? piece.run().startOffset()
-                : piece.start().offset();
-    }
-
     private @Nullable Piece findNewestPiece(RunCatalog catalog, TimeRange range) throws IOException {
         Run run = Iterables.getLast(catalog.getRuns(), null);
         if (run == null || !run.isLive()) {
@@ -187,7 +189,7 @@ public final class Footage {
         long timeMillis = Math.min(run.endMillis(), range.start().toEpochMilli());
         return new Piece(
                 run,
-                FootageClient.waitForResult(MarkSearch.findStart(run, timeMillis, 0)),
+                FootageClient.waitForResult(MarkSearch.findStart(run, timeMillis)),
                 run.getEnd(),
                 Transition.RESTART);
     }
@@ -205,15 +207,23 @@ public final class Footage {
                 .orElse(null);
     }
 
-    private RunCatalog loadRuns(TimeRange range, boolean includesEstimates) throws IOException {
+    private RunCatalog loadRuns(TimeRange range, boolean includesEstimates, RunCatalog.RunFilter filter) throws IOException {
         return RunCatalog.loadRuns(
-                client, path, range.clampTo(limit), includesEstimates && limit.equals(TimeRange.ALL));
+                client, path, range.clampTo(limit), includesEstimates && limit.equals(TimeRange.ALL), filter);
+    }
+
+    private List<Run> trimRuns(List<Run> runs) throws IOException {
+        return LimitedRuns.trimRuns(DecodableRuns.trimRuns(runs, run -> true), limit, clock.millis());
+    }
+
+    private static boolean isPartOfFile(Run run) {
+        return run.startOffset() > 0 || (!run.isLive() && run.endOffset() < run.file().getEntry().getLength());
     }
 
     private List<Piece> planPieces(RunCatalog catalog, TimeRange range) throws IOException {
         TimeRange times = range.clampTo(limit);
         return times.getDuration().isZero()
                 ? List.of()
-                : PiecePlanner.planPieces(catalog.getRuns(), times, limit, false);
+                : PiecePlanner.planPieces(catalog.getRuns(), times, false);
     }
 }

@@ -24,7 +24,7 @@ final class JunctionSearch {
      * A frame is taken to be the same only if the later run dates it at most this much later. Without a bound, an encoder that repeats its
      * output after a restart would hide the earlier run.
      */
-    private static final long MAX_LATENESS_MILLIS = 2500;
+    static final long MAX_LATENESS_MILLIS = 2500;
 
     /** The bound for the other direction, in which a match can only add frames. */
     private static final long MAX_EARLINESS_MILLIS = 10_000;
@@ -86,7 +86,7 @@ final class JunctionSearch {
         if (run.endMillis() < timeMillis - MAX_LATENESS_MILLIS) {
             return completedFuture(Optional.empty());
         }
-        return MarkSearch.findStart(run, timeMillis - MAX_LATENESS_MILLIS, 0)
+        return MarkSearch.findStart(run, timeMillis - MAX_LATENESS_MILLIS)
                 .thenCompose(
                         start -> listGroups(run, start, Math.max(timeMillis, run.startMillis()) + MAX_EARLINESS_MILLIS))
                 .thenCompose(groups -> findFirstResult(
@@ -101,7 +101,7 @@ final class JunctionSearch {
     private static CompletableFuture<Optional<Junction>> searchGroup(Group group, Anchor anchor) {
         return readDigests(group, CaptureTimer.MIN_KEY_FRAME_DISTANCE_BYTES + FrameDigest.MAX_INPUT_BYTES)
                 .thenCombine(
-                        group.run.file().getContainer(),
+                        group.run.getContainer(),
                         (frames, container) -> frames.stream()
                                 .filter(frame -> frame.digest() == anchor.digest)
                                 .findFirst()
@@ -151,7 +151,7 @@ final class JunctionSearch {
         long offset = group.start.offset();
         return file.readBytes(offset, (int) Math.min(maxBytes, group.end.offset() - offset))
                 .thenCombine(
-                        file.getContainer(),
+                        group.run.getContainer(),
                         (bytes, container) -> container
                                 .map(header -> header.listFrameDigests(bytes, offset))
                                 .orElse(List.of()));

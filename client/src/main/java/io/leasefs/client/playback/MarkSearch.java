@@ -1,5 +1,6 @@
 package io.leasefs.client.playback;
 
+import java.util.ArrayList;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import io.leasefs.client.playback.Recording.ChunkMarks;
@@ -31,15 +32,15 @@ final class MarkSearch {
 
     private MarkSearch() {}
 
-    /** Returns the last key frame at or before {@code timeMillis} if that is not before {@code minMillis}, or else the next one. */
-    static CompletableFuture<Cut> findStart(Run run, long timeMillis, long minMillis) {
+    /** Returns the last key frame at or before {@code timeMillis}, or else the next one. */
+    static CompletableFuture<Cut> findStart(Run run, long timeMillis) {
         if (run.isEstimated()) {
             return Estimates.findStart(run, timeMillis);
         }
         return findFirstOffsetAfter(run, timeMillis)
                 .thenCompose(offset -> findCut(run, offset, false, MarkSearch::selectKeyFrame)
                         .thenCompose(
-                                before -> before.isPresent() && before.get().timeMillis() >= minMillis
+                                before -> before.isPresent()
                                         ? CompletableFuture.completedFuture(before.get())
                                         : findKeyFrame(run, offset)));
     }
@@ -49,8 +50,40 @@ final class MarkSearch {
         return findCut(run, offset, true, MarkSearch::selectKeyFrame).thenApply(cut -> cut.orElse(run.getEnd()));
     }
 
-    /** Returns the first cut at or after {@code timeMillis} if that is not after {@code maxMillis}, or else the previous one. */
-    static CompletableFuture<Cut> findEnd(Run run, long timeMillis, long maxMillis) {
+    /** Returns the last key frame below {@code offset}. */
+    static CompletableFuture<Optional<Cut>> findKeyFrameBefore(Run run, long offset) {
+        return findCut(run, offset, false, MarkSearch::selectKeyFrame);
+    }
+
+    /** Returns the marks of {@code run} from its last key frame on, or none if it has no key frame. */
+    static CompletableFuture<List<CaptureMark>> listMarksFromKeyFrame(Run run) {
+        return findKeyFrameBefore(run, run.endOffset())
+                .thenCompose(keyFrame -> addMarks(new ArrayList<>(), run, keyFrame.orElse(run.getEnd()).offset()));
+    }
+
+    private static CompletableFuture<List<CaptureMark>> addMarks(List<CaptureMark> marks, Run run, long offset) {
+        return offset >= run.endOffset()
+                ? CompletableFuture.completedFuture(marks)
+                : run.file().readChunkMarks(offset, offset, run.endOffset()).thenCompose(chunk -> {
+                    marks.addAll(chunk.marks());
+                    return addMarks(marks, run, chunk.endOffset());
+                });
+    }
+
+    /** Returns the first key frame at or after {@code timeMillis}, or else the end of the run. */
+    static CompletableFuture<Cut> findStartFrom(Run run, long timeMillis) {
+        return findFirstOffsetAfter(run, timeMillis - 1).thenCompose(offset -> findKeyFrame(run, offset));
+    }
+
+    /** Returns the last cut at or before {@code timeMillis}, or else the start of the run. */
+    static CompletableFuture<Cut> findEndUpTo(Run run, long timeMillis) {
+        return findFirstOffsetAfter(run, timeMillis)
+                .thenCompose(offset -> findCut(run, offset, false, Cut::fromMark))
+                .thenApply(cut -> cut.orElse(run.getStart()));
+    }
+
+    /** Returns the first cut at or after {@code timeMillis}. */
+    static CompletableFuture<Cut> findEnd(Run run, long timeMillis) {
         if (timeMillis > run.endMillis()) {
             return CompletableFuture.completedFuture(run.getEnd());
         }
@@ -63,11 +96,7 @@ final class MarkSearch {
                         .thenCompose(after -> after.hasLeadingFrames()
                                 ? findCut(run, after.offset() + 1, true, Cut::fromMark)
                                         .thenApply(next -> next.orElse(run.getEnd()))
-                                : CompletableFuture.completedFuture(after))
-                        .thenCompose(after -> after.timeMillis() <= maxMillis
-                                ? CompletableFuture.completedFuture(after)
-                                : findCut(run, offset, false, Cut::fromMark)
-                                        .thenApply(before -> before.orElse(run.getStart()))));
+                                : CompletableFuture.completedFuture(after)));
     }
 
     /** Returns an offset in {@code [low.offset, high.offset)}. */

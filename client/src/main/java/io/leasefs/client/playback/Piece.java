@@ -15,14 +15,15 @@ record Piece(Run run, Cut start, Cut end, Transition transition) {
      * A file of MPEG-TS can end with the tables of the next key frame, which have that frame's mark. Tables and a key frame of one packet
      * can have the same size, so a range of that size is read.
      */
-    static CompletableFuture<Boolean> hasOnlyTables(Recording file, Cut start, Cut end) {
+    static CompletableFuture<Boolean> hasOnlyTables(Run run, Cut start, Cut end) {
         long byteCount = end.offset() - start.offset();
         if (byteCount <= 0 || byteCount > CaptureTimer.PROGRAM_TABLE_BYTES || end.timeMillis() > start.timeMillis()) {
             return CompletableFuture.completedFuture(false);
         }
-        return file.readBytes(start.offset(), (int) byteCount)
+        return run.file()
+                .readBytes(start.offset(), (int) byteCount)
                 .thenCombine(
-                        file.getContainer(),
+                        run.getContainer(),
                         (bytes, container) -> container
                                 .map(header -> header.listFrameDigests(bytes, start.offset()))
                                 .orElse(List.of())
@@ -30,15 +31,6 @@ record Piece(Run run, Cut start, Cut end, Transition transition) {
     }
 
     Run toRun() {
-        return new Run(
-                run.file(),
-                start.offset(),
-                end.offset(),
-                start.timeMillis(),
-                Math.max(start.timeMillis(), end.timeMillis()),
-                run.isDiscontinuity(),
-                run.isEstimated(),
-                run.isLive() && end.offset() == run.endOffset(),
-                run.clockStepCount());
+        return run.withRange(start, end);
     }
 }

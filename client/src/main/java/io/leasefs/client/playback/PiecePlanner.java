@@ -1,5 +1,8 @@
 package io.leasefs.client.playback;
 
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import com.google.common.collect.Iterables;
 import static io.leasefs.media.splice.Transition.CONTINUATION;
 import static io.leasefs.media.splice.Transition.HANDOVER;
 import static io.leasefs.media.splice.Transition.RESTART;
@@ -11,9 +14,7 @@ import io.leasefs.media.scan.ContainerFormat;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -48,31 +49,27 @@ final class PiecePlanner {
 
     private final long fromMillis;
     private final long toMillis;
-    private final long minMillis;
-    private final long maxMillis;
     private final boolean isFollowing;
     private final List<Selection> selections = new ArrayList<>();
     private final List<Piece> pieces = new ArrayList<>();
 
-    /** For a selected run, one that ends at the same time, such as the drained spool of its recorder. */
-    private final Map<Run, Run> copiesByRun = new HashMap<>();
+    /** The runs with marks. One that ends with a selected run can be its copy, such as the drained spool of its recorder. */
+    private final NavigableMap<Long, List<Run>> runsByEnd = new TreeMap<>();
 
-    private PiecePlanner(TimeRange range, TimeRange limit, boolean isFollowing) {
+    private PiecePlanner(TimeRange range, boolean isFollowing) {
         fromMillis = range.start().toEpochMilli();
         toMillis = range.end().toEpochMilli();
-        minMillis = limit.start().toEpochMilli();
-        maxMillis = limit.end().toEpochMilli();
         this.isFollowing = isFollowing;
     }
 
     /**
-     * No piece has a frame outside {@code limit}, which encloses {@code range}.
+     * Each piece lies in one of {@code runs} or in its reference.
      *
      * @param isFollowing the earlier of two runs has been written to its end, so the later one repeats as little as possible
      */
-    static List<Piece> planPieces(List<Run> runs, TimeRange range, TimeRange limit, boolean isFollowing)
+    static List<Piece> planPieces(List<Run> runs, TimeRange range, boolean isFollowing)
             throws IOException {
-        var planner = new PiecePlanner(range, limit, isFollowing);
+        var planner = new PiecePlanner(range, isFollowing);
         planner.selectRuns(runs);
         if (!planner.selections.isEmpty()) {
             planner.cutSelections();
@@ -87,6 +84,9 @@ final class PiecePlanner {
                 .sorted(Comparator.comparingInt(Run::clockStepCount)
                         .thenComparingLong(run -> run.startMillis() / ROUNDING_MILLIS))
                 .toList();
+        runs.stream()
+                .filter(run -> !run.isEstimated() && !isFollowing)
+                .forEach(run -> runsByEnd.computeIfAbsent(run.endMillis(), time -> new ArrayList<>()).add(run));
         Run previous = null;
         for (int index = 0; index < runs.size(); index++) {
             Run run = runs.get(index);
@@ -108,9 +108,6 @@ final class PiecePlanner {
                     && previous.endMillis() < toMillis) {
                 selections.add(selectOverlappingRun(previous, runs, index));
             } else {
-                if (run.endMillis() >= previous.endMillis() - ROUNDING_MILLIS && !isFollowing) {
-                    copiesByRun.put(previous, run);
-                }
                 continue;
             }
             previous = run;
@@ -154,7 +151,7 @@ final class PiecePlanner {
 
     private static boolean continuesRun(Run previous, Run run) {
         return run.file().equals(previous.file())
-                ? run.startOffset() == previous.endOffset()
+                ? run.startOffset() == previous.endOffset() && run.headerOffset() == previous.headerOffset()
                 : !run.isDiscontinuity()
                         && run.startMillis() >= previous.endMillis() - ROUNDING_MILLIS
                         && run.startMillis() <= previous.endMillis() + Run.JOIN_TOLERANCE_MILLIS;
@@ -180,9 +177,9 @@ final class PiecePlanner {
     private void cutSelections() throws IOException {
         List<Integer> indexes = IntStream.range(0, selections.size()).boxed().toList();
         // The header, the end and the starts are read at once.
-        selections.get(0).run.file().getContainer();
+        selections.get(0).run.getContainer();
         CompletableFuture<Cut> lastEnd =
-                MarkSearch.findEnd(selections.get(selections.size() - 1).run, toMillis, maxMillis);
+                MarkSearch.findEnd(selections.get(selections.size() - 1).run, toMillis);
         List<Cut> starts = Futures.mapInParallel(selections, this::findStart);
         List<Optional<Junction>> junctions = Futures.mapInParallel(indexes, this::findJunction);
         List<Cut> ends = Futures.mapInParallel(indexes, index -> {
@@ -196,8 +193,7 @@ final class PiecePlanner {
                     && nextStart.offset() < next.run.endOffset();
             return MarkSearch.findEnd(
                     selections.get(index).run,
-                    isReplaced ? Math.min(toMillis, nextStart.timeMillis() - SKEW_MILLIS) : toMillis,
-                    maxMillis);
+                    isReplaced ? Math.min(toMillis, nextStart.timeMillis() - SKEW_MILLIS) : toMillis);
         });
         for (int index : indexes) {
             Selection selection = selections.get(index);
@@ -206,6 +202,12 @@ final class PiecePlanner {
                 extendLastPiece();
             }
             Cut start = junction == null ? starts.get(index) : junction.start();
+            Run reference = selection.run.reference();
+            boolean needsReference = junction == null && reference != null && start.equals(selection.run.getStart());
+            if (needsReference && !endsWith(reference) && (selection.overlapsPrevious || !canAppend(reference))) {
+                start = FootageClient.waitForResult(MarkSearch.findKeyFrame(selection.run, start.offset()));
+                needsReference = false;
+            }
             Cut end = ends.get(index);
             if (start.offset() >= end.offset() || start.timeMillis() >= toMillis) {
                 continue;
@@ -215,11 +217,16 @@ final class PiecePlanner {
                 // Both fragments start with the same frame, which precedes their key frame.
                 boolean isContinuation = start.hasLeadingFrames()
                         && !pieces.isEmpty()
-                        && selection.run.file().requireContainer().getFormat() == ContainerFormat.FRAGMENTED_MP4;
+                        && selection.run.requireContainer().getFormat() == ContainerFormat.FRAGMENTED_MP4;
                 pieces.add(new Piece(selection.run, start, end, isContinuation ? CONTINUATION : HANDOVER));
+            } else if (needsReference && reference != null) {
+                if (!endsWith(reference)) {
+                    pieces.add(new Piece(reference, reference.getStart(), reference.getEnd(), RESTART));
+                }
+                pieces.add(new Piece(selection.run, start, end, CONTINUATION));
             } else if (selection.isContinuation
                     || start.offset() == selection.run.startOffset()
-                    || !FootageClient.waitForResult(Piece.hasOnlyTables(selection.run.file(), start, end))) {
+                    || !FootageClient.waitForResult(Piece.hasOnlyTables(selection.run, start, end))) {
                 boolean isContinuation = selection.isContinuation
                         && !pieces.isEmpty()
                         && pieces.get(pieces.size() - 1).run().equals(selections.get(index - 1).run);
@@ -229,48 +236,82 @@ final class PiecePlanner {
         extendLastPiece();
     }
 
-    /** Before a gap, ends with the copy of the last run if that has more. Frames that arrive together have the same time. */
+    private boolean endsWith(Run reference) {
+        Piece last = Iterables.getLast(pieces, null);
+        return last != null && last.run().file().equals(reference.file()) && last.end().offset() == reference.endOffset();
+    }
+
+    /** Returns whether the pieces end before the frames of {@code reference}. */
+    private boolean canAppend(Run reference) {
+        Piece last = Iterables.getLast(pieces, null);
+        return last == null
+                || (last.run().file().equals(reference.file())
+                        ? last.end().offset() <= reference.startOffset()
+                        : last.end().timeMillis() <= reference.startMillis() + ROUNDING_MILLIS);
+    }
+
+    /** Before a gap, ends with the copy of the last run that has the most frames. Its times say nothing about that, because latencies differ. */
     private void extendLastPiece() throws IOException {
-        Piece piece = pieces.isEmpty() ? null : pieces.get(pieces.size() - 1);
-        Run copy = piece == null ? null : copiesByRun.remove(piece.run());
-        if (piece == null
-                || copy == null
-                || piece.end().offset() < piece.run().endOffset()
-                || copy.endMillis() >= toMillis) {
+        Piece piece = Iterables.getLast(pieces, null);
+        if (piece == null || piece.end().offset() < piece.run().endOffset()) {
             return;
         }
-        // The copy can start before the piece, and can date the first key frame of the piece slightly later.
-        long startMillis = piece.start().timeMillis() + SKEW_MILLIS;
-        Junction junction = FootageClient.waitForResult(MarkSearch.findStart(copy, startMillis, minMillis)
-                        .thenCompose(start -> JunctionSearch.findJunction(copy, start, List.of(piece.run()))))
+        long endMillis = piece.run().endMillis();
+        for (Run copy : Iterables.limit(
+                Iterables.filter(
+                        Iterables.concat(runsByEnd
+                                .subMap(endMillis - JunctionSearch.MAX_LATENESS_MILLIS, true, endMillis + 2 * ROUNDING_MILLIS, true)
+                                .descendingMap()
+                                .values()),
+                        run -> !run.file().equals(piece.run().file())
+                                && canShareFrames(run, piece.run())
+                                && run.endMillis() < toMillis),
+                MAX_SEARCHED_RUN_COUNT)) {
+            extendWithCopy(Iterables.getLast(pieces), copy);
+        }
+    }
+
+    private void extendWithCopy(Piece piece, Run copy) throws IOException {
+        // The last group of the copy can be one that the piece lacks.
+        long searchMillis = Math.max(
+                piece.start().timeMillis() + SKEW_MILLIS, copy.endMillis() - 2 * JunctionSearch.MAX_LATENESS_MILLIS);
+        Junction junction = FootageClient.waitForResult(MarkSearch.findStart(copy, searchMillis)
+                        .thenCompose(start -> JunctionSearch.findJunction(copy, start, List.of(piece.toRun()))))
                 .orElse(null);
         if (junction != null
                 && !junction.start().hasLeadingFrames()
-                && junction.end().offset() >= piece.start().offset()
-                && copy.endOffset() - junction.start().offset()
-                        > piece.end().offset() - junction.end().offset()) {
-            endPiecesAt(junction, List.of());
-            boolean isRestart = piece.transition() == RESTART
-                    && junction.end().offset() == piece.start().offset();
-            pieces.add(new Piece(copy, junction.start(), copy.getEnd(), isRestart ? RESTART : HANDOVER));
+                && FootageClient.waitForResult(FrameReader.countFrames(copy, junction.start().offset()))
+                        > FootageClient.waitForResult(FrameReader.countFrames(piece.run(), junction.end().offset()))) {
+            pieces.remove(pieces.size() - 1);
+            boolean isReplaced = junction.end().offset() <= piece.start().offset();
+            if (!isReplaced) {
+                pieces.add(new Piece(piece.run(), piece.start(), junction.end(), piece.transition()));
+            }
+            pieces.add(new Piece(copy, junction.start(), copy.getEnd(), isReplaced && piece.transition() == RESTART ? RESTART : HANDOVER));
         }
     }
 
     private CompletableFuture<Cut> findStart(Selection selection) {
         Run run = selection.run;
-        // A remuxer skips to the first key frame, so the start of a file needs no index.
-        return selection.isContinuation || (run.startOffset() == 0 && selection.fromMillis < run.startMillis())
-                ? completedFuture(run.getStart())
-                : MarkSearch.findStart(run, selection.fromMillis, minMillis);
+        if (selection.isContinuation || selection.fromMillis < run.startMillis()) {
+            return completedFuture(run.getStart());
+        }
+        return MarkSearch.findStart(run, selection.fromMillis)
+                .thenApply(start -> run.reference() != null && (start.timeMillis() > selection.fromMillis || start.offset() == run.endOffset())
+                        ? run.getStart()
+                        : start);
     }
 
     private CompletableFuture<Optional<Junction>> findJunction(int index) {
         Selection selection = selections.get(index);
         Run run = selection.run;
         Run previous = selections.get(Math.max(0, index - 1)).run;
-        boolean isSameRecorder = run.file().equals(previous.file())
-                || (selection.isContinuation && run.startMillis() <= previous.endMillis() + ROUNDING_MILLIS);
+        // A recorder that takes over can append to the same file.
+        boolean isSameRecorder = selection.isContinuation
+                && (run.reference() != null
+                        || (!run.isDiscontinuity() && run.startMillis() <= previous.endMillis() + ROUNDING_MILLIS));
         if (isFollowing
+                || index == 0
                 || isSameRecorder
                 || !canShareFrames(previous, run)
                 || (selection.successors.isEmpty()
@@ -283,14 +324,14 @@ final class PiecePlanner {
                 earlierIndex >= Math.max(0, index - 1 - MAX_SEARCHED_RUN_COUNT);
                 earlierIndex--) {
             Run earlier = selections.get(earlierIndex).run;
-            if (canShareFrames(earlier, run) && !earlier.file().equals(run.file())) {
+            if (canShareFrames(earlier, run)) {
                 earlierRuns.add(earlier);
             }
         }
         Function<Cut, CompletableFuture<Optional<Junction>>> search =
                 start -> JunctionSearch.findJunction(run, start, earlierRuns);
         // If both runs cover the start of the range, the earlier one selects the first key frame as far as possible.
-        return MarkSearch.findStart(run, fromMillis, minMillis)
+        return MarkSearch.findStart(run, fromMillis)
                 .thenCompose(start -> start.timeMillis() >= fromMillis
                         ? search.apply(start)
                         : MarkSearch.findKeyFrame(run, start.offset() + 1)
@@ -303,11 +344,11 @@ final class PiecePlanner {
         return first.clockStepCount() == second.clockStepCount() && !first.isEstimated() && !second.isEstimated();
     }
 
-    /** Makes the pieces end before the frame of {@code junction}, unless that is beyond the limit. */
+    /** Makes the pieces end before the frame of {@code junction}. */
     private void endPiecesAt(Junction junction, List<Run> successors) throws IOException {
         Run run = junction.earlierRun();
         for (Run successor : successors.subList(0, successors.indexOf(run) + 1)) {
-            Cut end = FootageClient.waitForResult(MarkSearch.findEnd(successor, toMillis, maxMillis));
+            Cut end = FootageClient.waitForResult(MarkSearch.findEnd(successor, toMillis));
             if (end.offset() > successor.startOffset()) {
                 boolean isContinuation = !pieces.isEmpty()
                         && continuesRun(pieces.get(pieces.size() - 1).run(), successor);

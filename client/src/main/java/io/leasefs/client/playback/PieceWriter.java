@@ -39,7 +39,7 @@ final class PieceWriter {
 
     /** Returns the container of {@code piece}, if its frames can follow the header {@code first}. */
     static Container checkContainer(Container first, Piece piece) throws IOException {
-        Container container = piece.run().file().requireContainer();
+        Container container = piece.run().requireContainer();
         String conflict = first.describeConflict(container);
         if (conflict != null) {
             throw new UnplayableFootageException(
@@ -58,7 +58,7 @@ final class PieceWriter {
         try (LeaseFsInputStream input =
                 piece.run().file().openStream(piece.end().offset())) {
             if (firstContainer == null || remuxer == null) {
-                firstContainer = piece.run().file().requireContainer();
+                firstContainer = piece.run().requireContainer();
                 remuxer = firstContainer.createRemuxer(output);
             }
             Container container = checkContainer(firstContainer, piece);

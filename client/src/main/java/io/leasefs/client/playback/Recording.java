@@ -1,5 +1,8 @@
 package io.leasefs.client.playback;
 
+import java.util.HashMap;
+import java.util.Collections;
+import com.google.common.collect.Lists;
 import io.leasefs.client.FootageClient;
 import io.leasefs.client.LeaseFsInputStream;
 import io.leasefs.client.read.AsyncReader;
@@ -20,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** One file during one request. It opens its reader at the first use, and reads each index and the header once. Thread-safe. */
+/** One file during one request. It opens its reader at the first use, and reads each index and header once. Thread-safe. */
 final class Recording {
     private static final int FIRST_HEAD_BYTES = 32 << 10;
     private static final int MAX_HEAD_BYTES = 512 << 10;
@@ -32,8 +35,8 @@ final class Recording {
     private final String path;
     private final FootageFile entry;
     private final Map<List<Long>, CompletableFuture<ChunkMarks>> marksByExtent = new ConcurrentHashMap<>();
+    private final Map<Long, CompletableFuture<Optional<Container>>> containersByOffset = new HashMap<>();
     private @Nullable CompletableFuture<AsyncReader> reader;
-    private @Nullable CompletableFuture<Optional<Container>> container;
 
     Recording(FootageClient client, FilePath directory, FootageFile entry) {
         this.client = client;
@@ -72,18 +75,11 @@ final class Recording {
         return client.openStream(entry.getFileId(), provenLength);
     }
 
-    /** Is empty unless the file starts with the header of a supported container. */
-    synchronized CompletableFuture<Optional<Container>> getContainer() {
-        if (container == null) {
-            container = readContainer(FIRST_HEAD_BYTES);
-        }
-        return container.copy();
-    }
-
-    Container requireContainer() throws IOException {
-        return FootageClient.waitForResult(getContainer())
-                .orElseThrow(() -> new UnplayableFootageException(
-                        path + " does not start with a header of MPEG-TS, fragmented MP4 or Matroska"));
+    /** Is empty unless the header of a supported container starts at {@code headerOffset}. */
+    synchronized CompletableFuture<Optional<Container>> getContainer(long headerOffset) {
+        return containersByOffset
+                .computeIfAbsent(headerOffset, offset -> readContainer(offset, FIRST_HEAD_BYTES))
+                .copy();
     }
 
     /** Returns fewer bytes at the end of the file. */
@@ -114,23 +110,28 @@ final class Recording {
                 .thenApply(chunk -> new ChunkMarks(
                         Math.max(minOffset, chunk.startOffset),
                         Math.min(maxOffset, chunk.endOffset),
-                        chunk.marks.stream()
-                                .filter(mark -> mark.offset() >= minOffset && mark.offset() < maxOffset)
-                                .toList()));
+                        chunk.marks.subList(countMarksBelow(chunk.marks, minOffset), countMarksBelow(chunk.marks, maxOffset))));
     }
 
+    private static int countMarksBelow(List<CaptureMark> marks, long offset) {
+        int index = Collections.binarySearch(Lists.transform(marks, CaptureMark::offset), offset);
+        return index < 0 ? -index - 1 : index;
+    }
+
+    /** A later use opens another reader. */
     synchronized void closeReader() {
         if (reader != null) {
             reader.thenAccept(AsyncReader::close);
+            reader = null;
         }
     }
 
-    private CompletableFuture<Optional<Container>> readContainer(int headBytes) {
-        return readBytes(0, headBytes).thenCompose(head -> {
+    private CompletableFuture<Optional<Container>> readContainer(long offset, int headBytes) {
+        return readBytes(offset, headBytes).thenCompose(head -> {
             Container parsed = Containers.parseHeader(head);
             return parsed != null || head.limit() < headBytes || headBytes >= MAX_HEAD_BYTES
                     ? CompletableFuture.completedFuture(Optional.ofNullable(parsed))
-                    : readContainer(16 * headBytes);
+                    : readContainer(offset, 16 * headBytes);
         });
     }
 }

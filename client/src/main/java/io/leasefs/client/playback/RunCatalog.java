@@ -6,13 +6,10 @@ import io.leasefs.protocol.CaptureMark;
 import io.leasefs.protocol.CaptureRuns;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.MediaNames;
-import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.error.NotFoundException;
 import io.leasefs.protocol.wire.CaptureRun;
-import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.FootageFile;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -20,28 +17,28 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The runs of a feed that overlap a range of time, and its live runs. The leader's summaries suffice, except for the bytes that no writer
+ * The runs of a feed that overlap a range of time, and its earlier live runs. The leader's summaries suffice, except for the bytes that no writer
  * has summarized: the end of an open or recovered file, and a file with many pauses.
  */
 final class RunCatalog implements AutoCloseable {
     private static final int MAX_ATTEMPT_COUNT = 5;
 
-    /** The files of one feed overlap by less at the change of a dated directory, except after a takeover. */
-    private static final long MIN_COMPARED_OVERLAP_MILLIS = 5000;
-
-    private static final int MAX_COMPARISON_COUNT = 4;
+    /** Reduces the runs that the marks show to those that a request may use. */
+    interface RunFilter {
+        List<Run> filterRuns(List<Run> runs) throws IOException;
+    }
 
     private final List<Recording> files = new ArrayList<>();
-    private final List<Run> runs = new ArrayList<>();
     private final long fromMillis;
     private final long toMillis;
+    private List<Run> runs = List.of();
 
     private RunCatalog(long fromMillis, long toMillis) {
         this.fromMillis = fromMillis;
         this.toMillis = toMillis;
     }
 
-    static RunCatalog loadRuns(FootageClient client, FilePath path, TimeRange range, boolean includesEstimates)
+    static RunCatalog loadRuns(FootageClient client, FilePath path, TimeRange range, boolean includesEstimates, RunFilter filter)
             throws IOException {
         // The margin finds the run that joins one at the edge.
         long fromMillis = Math.max(0, range.start().toEpochMilli() - Run.JOIN_TOLERANCE_MILLIS);
@@ -52,8 +49,9 @@ final class RunCatalog implements AutoCloseable {
                     .sorted(Comparator.comparingLong(FootageFile::getFileId))
                     .forEach(entry -> catalog.files.add(new Recording(client, path, entry)));
             try {
-                catalog.resolveRuns(includesEstimates);
-                catalog.checkSingleFeed(path);
+                List<Run> runs = StreamHeaders.assignHeaders(catalog.listRuns(includesEstimates));
+                SingleFeedCheck.checkRuns(path, runs);
+                catalog.runs = filter.filterRuns(runs);
                 return catalog;
             } catch (NotFoundException error) {
                 // Retention has deleted a file since the listing, or a recorder an empty one.
@@ -78,7 +76,7 @@ final class RunCatalog implements AutoCloseable {
         files.forEach(Recording::closeReader);
     }
 
-    private void resolveRuns(boolean includesEstimates) throws IOException {
+    private List<Run> listRuns(boolean includesEstimates) throws IOException {
         List<List<CaptureRun>> summaries = Futures.mapInParallel(files, this::summarizeFile);
         var unreadRanges = new ArrayList<MarkReader.FileRange>();
         for (int index = 0; index < files.size(); index++) {
@@ -90,6 +88,7 @@ final class RunCatalog implements AutoCloseable {
             }
         }
         Iterator<List<CaptureMark>> marks = MarkReader.readMarks(unreadRanges).iterator();
+        var markedRuns = new ArrayList<Run>();
         var untimedFiles = new ArrayList<Recording>();
         int clockStepCount = 0;
         CaptureRun previous = CaptureRun.getDefaultInstance();
@@ -104,8 +103,8 @@ final class RunCatalog implements AutoCloseable {
                 clockStepCount += run.getIsClockStep() && !repeatsClockStep(previous, run) ? 1 : 0;
                 previous = run;
                 boolean isLive = file.getEntry().getIsOpen() && runIndex == fileRuns.size() - 1;
-                if (!run.getNeedsMarks() && (isLive || CaptureRuns.overlapsRange(run, fromMillis, toMillis))) {
-                    runs.add(new Run(
+                if (!run.getNeedsMarks() && ((isLive && run.getStartMillis() <= toMillis) || CaptureRuns.overlapsRange(run, fromMillis, toMillis))) {
+                    markedRuns.add(new Run(
                             file,
                             run.getStartOffset(),
                             run.getEndOffset(),
@@ -114,13 +113,14 @@ final class RunCatalog implements AutoCloseable {
                             run.getIsDiscontinuity(),
                             false,
                             isLive,
-                            clockStepCount));
+                            clockStepCount, 0, null));
                 }
             }
         }
         if (includesEstimates) {
-            runs.addAll(0, Estimates.estimateRuns(untimedFiles, fromMillis, toMillis));
+            markedRuns.addAll(0, Estimates.estimateRuns(untimedFiles, markedRuns, fromMillis, toMillis));
         }
+        return markedRuns;
     }
 
     /** The first key frame after a step repeats its flag, also in each of two files that overlap there. */
@@ -128,35 +128,6 @@ final class RunCatalog implements AutoCloseable {
         return previous.getIsClockStep()
                 && (run.getStartMillis() >= previous.getEndMillis()
                         || run.getStartMillis() == previous.getStartMillis());
-    }
-
-    /** The leader does not know the feeds of all files. Two directories with other frames for the same time have one each. */
-    private void checkSingleFeed(FilePath path) throws IOException {
-        Run previous = null;
-        int comparisonCount = 0;
-        for (Run run : runs.stream()
-                .filter(run -> !run.isEstimated())
-                .sorted(Comparator.comparingLong(Run::startMillis))
-                .toList()) {
-            if (previous != null
-                    && Math.min(previous.endMillis(), run.endMillis()) - run.startMillis() > MIN_COMPARED_OVERLAP_MILLIS
-                    && previous.clockStepCount() == run.clockStepCount()
-                    && !previous.file().getDirectory().equals(run.file().getDirectory())
-                    && comparisonCount++ < MAX_COMPARISON_COUNT) {
-                Cut start = FootageClient.waitForResult(MarkSearch.findKeyFrame(run, run.startOffset()));
-                if (FootageClient.waitForResult(JunctionSearch.findJunction(run, start, List.of(previous)))
-                        .isEmpty()) {
-                    throw LeaseFsException.create(
-                            ErrorCode.INVALID_ARGUMENT,
-                            "%s holds several feeds: %s and %s have different footage of %s; name one feed's directory",
-                            path,
-                            previous.file().getPath(),
-                            run.file().getPath(),
-                            TimeRange.formatTime(Instant.ofEpochMilli(run.startMillis())));
-                }
-            }
-            previous = previous == null || run.endMillis() > previous.endMillis() ? run : previous;
-        }
     }
 
     /** Adds the visible bytes of an open file that follow its logged flush point. */
@@ -186,13 +157,24 @@ final class RunCatalog implements AutoCloseable {
                 fileRuns.add(run);
                 continue;
             }
+            List<CaptureMark> rangeMarks = marks.next();
+            if (rangeMarks.isEmpty()) {
+                continue;
+            }
             CaptureRun previous = Iterables.getLast(fileRuns, null);
             var builder = new CaptureRuns(run.getStartOffset(), Integer.MAX_VALUE);
-            if (previous != null && !previous.getNeedsMarks() && previous.getEndOffset() == run.getStartOffset()) {
+            // Another writer can start with an earlier time, which is no step of a clock.
+            if (previous != null
+                    && !previous.getNeedsMarks()
+                    && previous.getEndOffset() == run.getStartOffset()
+                    && !rangeMarks.get(0).time().isDiscontinuity()) {
                 builder.continueRun(fileRuns.remove(fileRuns.size() - 1));
             }
-            marks.next().forEach(builder::addMark);
-            fileRuns.addAll(builder.listRuns(run.getEndOffset()));
+            rangeMarks.forEach(builder::addMark);
+            // The last byte of each flush has a mark, so the bytes after such a mark have no time.
+            CaptureMark last = Iterables.getLast(rangeMarks);
+            boolean startsFrame = last.time().isKeyFrame() || last.time().isDiscontinuity();
+            fileRuns.addAll(builder.listRuns(startsFrame ? run.getEndOffset() : last.offset() + 1));
         }
         return fileRuns;
     }

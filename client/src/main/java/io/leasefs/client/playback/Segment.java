@@ -6,13 +6,14 @@ import io.leasefs.media.splice.Container;
 /**
  * A group of pictures, as a byte range of a stored file.
  *
- * @param container the header of the file
+ * @param container the header of its stream, which starts at {@code headerOffset}
  * @param isDiscontinuity its timestamps may not continue those of the previous segment
  */
 public record Segment(
         String path,
         long fileId,
         Container container,
+        long headerOffset,
         long startOffset,
         long endOffset,
         long startMillis,
@@ -22,12 +23,12 @@ public record Segment(
         return container.getFormat();
     }
 
-    /** Returns the length of the start of the file that a player needs before this segment. */
+    /** Returns the length of the header that a player needs before this segment. */
     public int getHeaderBytes() {
         return container.getHeaderBytes();
     }
 
     public Segment withDiscontinuity() {
-        return new Segment(path, fileId, container, startOffset, endOffset, startMillis, endMillis, true);
+        return new Segment(path, fileId, container, headerOffset, startOffset, endOffset, startMillis, endMillis, true);
     }
 }

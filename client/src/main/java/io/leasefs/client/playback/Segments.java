@@ -24,7 +24,7 @@ final class Segments {
 
     /** @param includesLiveEnd whether the frames after the last key frame of an open file form a segment, which would later grow */
     static List<Segment> dividePieces(List<Piece> pieces, boolean includesLiveEnd) throws IOException {
-        Futures.mapInParallel(pieces, piece -> piece.run().file().getContainer());
+        Futures.mapInParallel(pieces, piece -> piece.run().getContainer());
         Iterator<List<CaptureMark>> marks = MarkReader.readMarks(pieces.stream()
                         .map(piece -> new MarkReader.FileRange(
                                 piece.run().file(),
@@ -60,20 +60,20 @@ final class Segments {
     }
 
     private static CompletableFuture<Boolean> isTableSuffix(Group group) {
-        Recording file = group.piece.run().file();
-        return file.getContainer()
+        Run run = group.piece.run();
+        return run.getContainer()
                 .thenCompose(container -> container.isPresent()
                                 && container.get().getFormat() == ContainerFormat.MPEG_TS
                                 && group.start.offset() > group.piece.start().offset()
-                        ? Piece.hasOnlyTables(file, group.start, group.end)
+                        ? Piece.hasOnlyTables(run, group.start, group.end)
                         : CompletableFuture.completedFuture(false));
     }
 
     private static void addSegment(List<Segment> segments, Piece piece, Cut start, Cut end) throws IOException {
         Recording file = piece.run().file();
-        Container container = file.requireContainer();
-        int headerBytes = container.getHeaderBytes();
-        long startOffset = Math.max(start.offset(), headerBytes);
+        Container container = piece.run().requireContainer();
+        long headerOffset = piece.run().headerOffset();
+        long startOffset = Math.max(start.offset(), headerOffset + container.getHeaderBytes());
         if (startOffset < end.offset()) {
             boolean isDiscontinuity = start.equals(piece.start())
                     && !segments.isEmpty()
@@ -82,6 +82,7 @@ final class Segments {
                     file.getPath(),
                     file.getFileId(),
                     container,
+                    headerOffset,
                     startOffset,
                     end.offset(),
                     start.timeMillis(),

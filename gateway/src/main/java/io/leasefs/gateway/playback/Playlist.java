@@ -101,16 +101,18 @@ record Playlist(List<Segment> segments, long firstSequence, long droppedDisconti
                         ? "#EXT-X-DISCONTINUITY-SEQUENCE:" + droppedDiscontinuityCount + "\n"
                         : "#EXT-X-PLAYLIST-TYPE:VOD\n");
         long fileId = 0;
+        long headerOffset = 0;
         String uri = "";
         for (Segment segment : segments) {
             if (segment.isDiscontinuity()) {
                 text.write("#EXT-X-DISCONTINUITY\n");
             }
-            if (segment.fileId() != fileId) {
+            if (segment.fileId() != fileId || segment.headerOffset() != headerOffset) {
+                headerOffset = segment.headerOffset();
                 fileId = segment.fileId();
                 uri = uriFormatter.apply(segment.path());
                 if (segment.getHeaderBytes() > 0) {
-                    text.write("#EXT-X-MAP:URI=\"" + uri + "\",BYTERANGE=\"" + segment.getHeaderBytes() + "@0\"\n");
+                    text.write("#EXT-X-MAP:URI=\"" + uri + "\",BYTERANGE=\"" + segment.getHeaderBytes() + "@" + headerOffset + "\"\n");
                 }
             }
             text.write("#EXT-X-PROGRAM-DATE-TIME:" + TimeRange.formatTime(Instant.ofEpochMilli(segment.startMillis()))

@@ -52,41 +52,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Timelines and clips of the Java client, with chunks so small that every search spans many. */
-@Timeout(600)
-class FootageTest {
-    private static EmbeddedCluster cluster;
-    private static LeaseFsClient client;
-
-    @TempDir
-    Path directory;
-
-    private TestFeed feed;
-
-    @BeforeAll
-    static void startCluster() throws Exception {
-        cluster = new EmbeddedCluster(
-                false,
-                1,
-                new MetadataSettings(
-                        MetadataSettings.MIN_CHUNK_SIZE_BYTES,
-                        Duration.ofMinutes(10),
-                        Duration.ofMinutes(10),
-                        Duration.ofMinutes(10)));
-        client = LeaseFsClient.connect(ClientConfig.load(cluster.writeClientConfigFile()));
-    }
-
-    @AfterAll
-    static void stopCluster() throws IOException {
-        client.close();
-        cluster.close();
-    }
-
-    @BeforeEach
-    void createFeed() throws IOException {
-        feed = new TestFeed(client, directory);
-    }
-
+/** Timelines and clips of the Java client. */
+class FootageTest extends FootageTestCase {
     @ParameterizedTest
     @EnumSource
     void startsClipAtLastKeyFrameBeforeRequestedTime(Format format) throws Exception {
@@ -487,10 +454,6 @@ class FootageTest {
         return source.bytes().length - ByteBuffer.wrap(source.bytes()).getInt(source.bytes().length - Integer.BYTES);
     }
 
-    private List<String> decodeClip(double fromSeconds, double toSeconds) throws Exception {
-        return feed.decodeFrames(feed.readClip(createRange(fromSeconds, toSeconds)));
-    }
-
     /** Decodes the byte ranges of a playlist whose files all have a prefix of {@code source}. */
     private List<String> decodeSegments(Source source, TimeRange range) throws Exception {
         var bytes = new ByteArrayOutputStream();
@@ -526,23 +489,5 @@ class FootageTest {
             assertThat(times).isSorted().doesNotHaveDuplicates();
             assertThat(times.getLast() - times.getFirst()).isBetween(seconds - 0.5, seconds + 1.0);
         }
-    }
-
-    private List<Double> listFrameTimes(byte[] clip, String stream) throws Exception {
-        Path file = Files.write(directory.resolve("joined"), clip);
-        return Programs.runProgram(
-                        "ffprobe",
-                        "-v",
-                        "error",
-                        "-select_streams",
-                        stream,
-                        "-show_entries",
-                        "frame=pts_time",
-                        "-of",
-                        "default=nw=1:nk=1",
-                        file.toString())
-                .lines()
-                .map(Double::valueOf)
-                .toList();
     }
 }

@@ -139,6 +139,17 @@ public final class TestFeed {
         }
     }
 
+    /** Returns -1 unless a PES packet starts in the transport packet at {@code offset}. */
+    static double readPresentationSeconds(byte[] bytes, int offset) {
+        int payloadOffset = offset + ((bytes[offset + 3] & 0x20) == 0 ? 4 : 5 + (bytes[offset + 4] & 0xFF));
+        ByteBuffer buffer = ByteBuffer.wrap(bytes);
+        if ((bytes[offset + 1] & 0x40) == 0 || buffer.getInt(payloadOffset) >>> 8 != 1) {
+            return -1;
+        }
+        int field = buffer.getInt(payloadOffset + 10);
+        return ((field >>> 17) << 15 | (field & 0xFFFF) >> 1) / 90_000.0;
+    }
+
     public final class Upload {
         public final String filePath;
         public final RecordingWriter writer;
@@ -162,6 +173,30 @@ public final class TestFeed {
                 nowMillis = getTime(startSeconds).toEpochMilli() + (long) (index - firstIndex) * FRAME_MILLIS;
                 writer.write(ByteBuffer.wrap(source.units.get(index)));
             }
+        }
+
+        /** Writes and flushes {@code bytes}, which arrive at {@code seconds}. */
+        void writeBytes(byte[] bytes, double seconds) throws IOException {
+            nowMillis = getTime(seconds).toEpochMilli();
+            writer.write(ByteBuffer.wrap(bytes));
+            writer.startFlush();
+        }
+
+        /** Writes MPEG-TS, each of whose PES packets arrives at its presentation time, counted from the first one. */
+        void writePackets(byte[] bytes) throws IOException {
+            double firstSeconds = -1;
+            int startOffset = 0;
+            double seconds = 0;
+            for (int offset = 0; offset < bytes.length; offset += 188) {
+                double packetSeconds = readPresentationSeconds(bytes, offset);
+                if (packetSeconds >= 0) {
+                    writeBytes(Arrays.copyOfRange(bytes, startOffset, offset), seconds);
+                    firstSeconds = firstSeconds < 0 ? packetSeconds : firstSeconds;
+                    seconds = Math.max(seconds, packetSeconds - firstSeconds);
+                    startOffset = offset;
+                }
+            }
+            writeBytes(Arrays.copyOfRange(bytes, startOffset, bytes.length), seconds);
         }
 
         /** Like {@link #writeSeconds}, for a camera that then pauses until {@code resumeSeconds}. */

@@ -1,5 +1,6 @@
 package io.leasefs.media.matroska;
 
+import io.leasefs.media.splice.FrameScanner;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -162,6 +163,11 @@ public final class MatroskaContainer implements Container {
             index = bodyIndex + body.limit();
         }
         return digests;
+    }
+
+    @Override
+    public FrameScanner createFrameScanner() {
+        return new MatroskaFrameScanner(this);
     }
 
     @Override

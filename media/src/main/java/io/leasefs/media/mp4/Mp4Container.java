@@ -1,5 +1,6 @@
 package io.leasefs.media.mp4;
 
+import io.leasefs.media.splice.FrameScanner;
 import io.leasefs.media.codec.ParameterSets;
 import io.leasefs.media.scan.ContainerFormat;
 import io.leasefs.media.splice.Container;
@@ -98,6 +99,11 @@ public final class Mp4Container implements Container {
                         .forEach(sample -> digests.add(
                                 FrameDigest.digestPayload(index, bytes, index + sample.offset(), sample.size()))));
         return digests;
+    }
+
+    @Override
+    public FrameScanner createFrameScanner() {
+        return new Mp4FrameScanner(this);
     }
 
     @Override

@@ -117,8 +117,10 @@ final class KeyFrameFinder {
 
     /** {@code tablesOffset} is the start of the table packets directly before the frame, or -1. */
     void startFrame(ElementaryStream stream, TransportPacket packet, boolean isPrimary, long tablesOffset) {
-        if (isPrimary) {
+        if (isPrimary && isTimed(stream.isVideo())) {
             reportPrimaryFrame(stream, packet, tablesOffset);
+        } else {
+            listener.addUntimedFrame();
         }
         if (stream.isVideo()) {
             listener.addVideoFrames(stream.pid, isPrimary, 1);
@@ -162,6 +164,7 @@ final class KeyFrameFinder {
             }
             if (++track.framePacketCount == EARLY_INSPECTION_PACKET_COUNT
                     && track.frame.isPrimary
+                    && isTimed(track.frame.isVideo)
                     && (track.frame.isMarkedKeyFrame
                             || FrameHeaders.parseByteStream(
                                             track.codec,
@@ -197,7 +200,7 @@ final class KeyFrameFinder {
                             "the video with PID %d has a key frame without parameter sets, so it cannot be decoded; use ffmpeg's -bsf:v dump_extra"
                                     .formatted(pid)));
         }
-        if (isKeyFrame && frame.isPrimary) {
+        if (isKeyFrame && frame.isPrimary && isTimed(frame.isVideo)) {
             listener.markKeyFrame(0);
         }
         if (isKeyFrame && frame.isPrimary && !frame.tablePackets.isEmpty()) {
@@ -234,6 +237,11 @@ final class KeyFrameFinder {
         return primaryTrack == null || tables.getCodec(primaryTrack.pid) != primaryTrack.codec
                 ? tables.getPackets()
                 : tables.getPackets().concat(createParameterSetPackets(primaryTrack, 0));
+    }
+
+    /** Audio is the primary stream while the video is missing, so that it is stored. It gets no capture times, which stand for pictures. */
+    private boolean isTimed(boolean isVideo) {
+        return isVideo || (tables.isComplete() && !tables.hasVideo());
     }
 
     /** The mark of a flagged key frame includes the tables before it, so that a segment of a playlist plays by itself. */

@@ -1,5 +1,8 @@
 package io.leasefs.media.mpegts;
 
+import java.util.Map;
+import java.util.HashMap;
+import io.leasefs.media.splice.FrameScanner;
 import static io.leasefs.media.mpegts.ElementaryStream.VIDEO_STREAM_ID;
 
 import com.google.protobuf.ByteString;
@@ -15,7 +18,6 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +35,7 @@ public final class TransportStreamContainer implements Container {
 
     final KeyFrameSearch search;
 
-    final Set<Integer> h265Pids = new HashSet<>();
+    final Map<Integer, Codec> videoCodecsByPid = new HashMap<>();
 
     private final Set<String> videoStreams;
 
@@ -57,9 +59,7 @@ public final class TransportStreamContainer implements Container {
         }
         videoStreams = tables.describeVideoStreams();
         for (long pid : tables.getVideoPids()) {
-            if (tables.getCodec((int) pid) == Codec.HEVC) {
-                h265Pids.add((int) pid);
-            }
+            videoCodecsByPid.put((int) pid, tables.getCodec((int) pid));
         }
     }
 
@@ -89,7 +89,9 @@ public final class TransportStreamContainer implements Container {
         var timestamps = new ArrayList<Timestamp>();
         for (; index + layout.totalBytes <= bytes.limit(); index += layout.totalBytes) {
             var packet = new TransportPacket(bytes, index + layout.prefixBytes);
-            if (packet.isWellFormed() && packet.getDecodingTime() >= 0) {
+            if (packet.isWellFormed()
+                    && packet.getDecodingTime() >= 0
+                    && (videoCodecsByPid.isEmpty() || videoCodecsByPid.containsKey(packet.getPid()))) {
                 timestamps.add(new Timestamp(index, packet.getDecodingTime() / TICKS_PER_MILLI));
             }
         }
@@ -127,6 +129,11 @@ public final class TransportStreamContainer implements Container {
             digests.add(frame.build(false));
         }
         return digests;
+    }
+
+    @Override
+    public FrameScanner createFrameScanner() {
+        return new TransportFrameScanner(this);
     }
 
     @Override

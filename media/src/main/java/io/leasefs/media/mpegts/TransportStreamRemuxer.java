@@ -1,5 +1,6 @@
 package io.leasefs.media.mpegts;
 
+import io.leasefs.media.codec.Codec;
 import io.leasefs.media.codec.BrokenLinkMarker;
 import io.leasefs.media.splice.Container;
 import io.leasefs.media.splice.Remuxer;
@@ -98,7 +99,7 @@ final class TransportStreamRemuxer implements Remuxer {
                 startedPids.clear(pid);
                 return false;
             }
-            if (stream.h265Pids.contains(pid) && shift.followsMissingFrames(pid, presentationMicros)) {
+            if (stream.videoCodecsByPid.get(pid) == Codec.HEVC && shift.followsMissingFrames(pid, presentationMicros)) {
                 markersByPid.put(pid, new BrokenLinkMarker());
             } else {
                 markersByPid.remove(pid);

@@ -55,6 +55,9 @@ public interface ParserListener {
     /** See {@link io.leasefs.media.time.CaptureTimer#startFrame}. Also reported without {@link #needsKeyFrames}. */
     default void startPrimaryFrame(PrimaryFrame frame) {}
 
+    /** See {@link io.leasefs.media.time.CaptureTimer#addUntimedFrame}. */
+    default void addUntimedFrame() {}
+
     /** The last {@link #startPrimaryFrame} has a key frame. Also reported without {@link #needsKeyFrames}, and early in a large frame. */
     default void markKeyFrame(long leadMillis) {}
 

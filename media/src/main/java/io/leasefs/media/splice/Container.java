@@ -7,7 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The header of one stored file, which describes the frames at any offset of that file. Immutable. */
+/** The header of one stored stream, which describes the frames at any offset of that stream. Immutable. */
 public interface Container {
     /** A frame, fragment or cluster starts at {@code index} of some bytes, with this timestamp. */
     record Timestamp(int index, long timeMillis) {}
@@ -26,6 +26,8 @@ public interface Container {
      * @param offset that of a key frame's mark, at which {@code bytes} start
      */
     List<FrameDigest> listFrameDigests(ByteBuffer bytes, long offset);
+
+    FrameScanner createFrameScanner();
 
     /** Returns the time from one timestamp to a later one. */
     default long subtractTimestamps(long timeMillis, long earlierMillis) {

@@ -1,5 +1,8 @@
 package io.leasefs.media.splice;
 
+import java.util.function.Predicate;
+import io.leasefs.media.codec.Codec;
+import io.leasefs.media.codec.FrameNumbers;
 import com.google.protobuf.ByteString;
 import io.leasefs.media.codec.BrokenLinkMarker;
 import io.leasefs.media.codec.ParameterSets;
@@ -39,6 +42,17 @@ public record TrackFormats(Map<Long, Format> formatsById) {
         if (format != null && format.codec.equals(H265)) {
             BrokenLinkMarker.markSample(sample, format.parameterSets.lengthBytes());
         }
+    }
+
+    /** Returns a function that tells for the start of each frame of a track whether frames are missing before it. */
+    public Predicate<ByteBuffer> createLossDetector(long trackId) {
+        Format format = formatsById.get(trackId);
+        if (format == null || format.parameterSets.lengthBytes() == 0) {
+            return sample -> false;
+        }
+        var numbers = new FrameNumbers(format.codec.equals(H265) ? Codec.HEVC : Codec.H264);
+        numbers.addSample(format.parameterSets.nalUnits().asReadOnlyByteBuffer(), format.parameterSets.lengthBytes());
+        return sample -> numbers.addSample(sample, format.parameterSets.lengthBytes());
     }
 
     public ByteString getNalUnits(long trackId) {

@@ -114,6 +114,11 @@ public final class CaptureTimer {
         containerOffset = offset;
     }
 
+    /** A frame of another track of MPEG-TS starts. The first frame's mark then excludes the header, because that frame can be much older. */
+    public void addUntimedFrame() {
+        containerOffset = -1;
+    }
+
     public void addBoundary(long offset) {
         boundary = Math.max(boundary, offset);
     }
