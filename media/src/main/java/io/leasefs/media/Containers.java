@@ -1,7 +1,7 @@
 package io.leasefs.media;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.util.regex.Pattern;
+
 import com.google.protobuf.ByteString;
 import io.leasefs.media.matroska.MatroskaContainer;
 import io.leasefs.media.mp4.Mp4Container;
@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Recognizes the {@link Container} of a stored file. */

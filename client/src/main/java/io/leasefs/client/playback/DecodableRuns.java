@@ -25,7 +25,9 @@ final class DecodableRuns {
     static List<Run> trimRuns(List<Run> runs, Predicate<Run> mustInspect) throws IOException {
         return Futures.mapInParallel(
                         runs,
-                        run -> run.isEstimated() || !mustInspect.test(run) ? completedFuture(Optional.of(run)) : trimRun(run))
+                        run -> run.isEstimated() || !mustInspect.test(run)
+                                ? completedFuture(Optional.of(run))
+                                : trimRun(run))
                 .stream()
                 .flatMap(Optional::stream)
                 .toList();
@@ -33,15 +35,17 @@ final class DecodableRuns {
 
     private static CompletableFuture<Optional<Run>> trimRun(Run run) {
         CompletableFuture<Cut> firstKeyFrame = MarkSearch.findKeyFrame(run, run.startOffset());
-        return run.getContainer().thenCompose(container -> firstKeyFrame.thenCompose(keyFrame -> {
-            if (container.isEmpty()) {
-                // A clip or playlist reports that.
-                return completedFuture(Optional.of(run));
-            }
-            boolean isIndependent = keyFrame.offset() == run.startOffset() && !keyFrame.hasLeadingFrames();
-            return (isIndependent ? completedFuture(Optional.<Run>empty()) : attachReference(run))
-                    .thenCompose(result -> result.isPresent() ? completedFuture(result) : startAtPicture(run, keyFrame));
-        }));
+        return run.getContainer()
+                .thenCompose(container -> firstKeyFrame.thenCompose(keyFrame -> {
+                    if (container.isEmpty()) {
+                        // A clip or playlist reports that.
+                        return completedFuture(Optional.of(run));
+                    }
+                    boolean isIndependent = keyFrame.offset() == run.startOffset() && !keyFrame.hasLeadingFrames();
+                    return (isIndependent ? completedFuture(Optional.<Run>empty()) : attachReference(run))
+                            .thenCompose(result ->
+                                    result.isPresent() ? completedFuture(result) : startAtPicture(run, keyFrame));
+                }));
     }
 
     /** Release 0.4 also gave audio the marks of key frames while the video was missing. */
@@ -49,25 +53,32 @@ final class DecodableRuns {
         if (firstKeyFrame.offset() >= unresolvedRun.endOffset()) {
             return completedFuture(Optional.empty());
         }
-        return adoptProgramTables(unresolvedRun, firstKeyFrame.offset()).thenCompose(run -> FrameReader.findKeyFrame(run, firstKeyFrame.offset())
-                .thenCompose(search -> {
-                    Frame keyFrame = search.match();
-                    if (keyFrame == null) {
-                        return completedFuture(
-                                search.isMalformed() ? Optional.of(run.withKeyFrameStart(firstKeyFrame)) : Optional.empty());
-                    }
-                    return MarkSearch.findKeyFrameBefore(run, keyFrame.offset() + 1)
-                            .thenApply(start -> start.map(run::withKeyFrameStart));
-                }));
+        return adoptProgramTables(unresolvedRun, firstKeyFrame.offset())
+                .thenCompose(run -> FrameReader.findKeyFrame(run, firstKeyFrame.offset())
+                        .thenCompose(search -> {
+                            Frame keyFrame = search.match();
+                            if (keyFrame == null) {
+                                return completedFuture(
+                                        search.isMalformed()
+                                                ? Optional.of(run.withKeyFrameStart(firstKeyFrame))
+                                                : Optional.empty());
+                            }
+                            return MarkSearch.findKeyFrameBefore(run, keyFrame.offset() + 1)
+                                    .thenApply(start -> start.map(run::withKeyFrameStart));
+                        }));
     }
 
     /** MPEG-TS has its header at each key frame, where another codec or PID can start. */
     private static CompletableFuture<Run> adoptProgramTables(Run run, long keyFrameOffset) {
-        return run.getContainer().thenCompose(known -> run.startOffset() == 0 || known.orElseThrow().getFormat() != ContainerFormat.MPEG_TS
-                ? completedFuture(run)
-                : run.file().getContainer(keyFrameOffset).thenApply(own -> own.isPresent() && known.get().describeConflict(own.get()) != null
-                        ? run.withDecoderInput(keyFrameOffset, null)
-                        : run));
+        return run.getContainer()
+                .thenCompose(known -> run.startOffset() == 0
+                                || known.orElseThrow().getFormat() != ContainerFormat.MPEG_TS
+                        ? completedFuture(run)
+                        : run.file()
+                                .getContainer(keyFrameOffset)
+                                .thenApply(own -> own.isPresent() && known.get().describeConflict(own.get()) != null
+                                        ? run.withDecoderInput(keyFrameOffset, null)
+                                        : run));
     }
 
     /** Is empty if the first frames of {@code run} do not continue the group of pictures before it. */
@@ -79,7 +90,8 @@ final class DecodableRuns {
             }
             return adoptProgramTables(run, marks.get(0).offset()).thenCompose(resolved -> {
                 Run dependent = resolved.withDecoderInput(resolved.headerOffset(), createReference(resolved, marks));
-                return continuesGroup(dependent, marks).thenApply(isContinued -> Optional.of(dependent).filter(unused -> isContinued));
+                return continuesGroup(dependent, marks)
+                        .thenApply(isContinued -> Optional.of(dependent).filter(unused -> isContinued));
             });
         });
     }
@@ -111,7 +123,8 @@ final class DecodableRuns {
         long markedMillis = 0;
         long lastRunMillis = 0;
         for (int index = 1; index < marks.size(); index++) {
-            long stepMillis = marks.get(index).getEpochMillis() - marks.get(index - 1).getEpochMillis();
+            long stepMillis =
+                    marks.get(index).getEpochMillis() - marks.get(index - 1).getEpochMillis();
             boolean isPause = marks.get(index).time().isDiscontinuity();
             markedMillis += isPause ? 0 : stepMillis;
             lastRunMillis = isPause ? 0 : lastRunMillis + stepMillis;
@@ -124,17 +137,28 @@ final class DecodableRuns {
         long expectedMillis = markedMillis;
         Run group = run.withRange(new Cut(marks.get(0).offset(), 0), run.getEnd());
         CompletableFuture<FrameReader.Search> keySearch = FrameReader.findKeyFrame(group, group.startOffset());
-        return FrameReader.findFrame(run, run.startOffset(), Frame::isPrimary).thenCompose(search -> keySearch.thenCompose(earlier -> {
-            Frame first = search.match();
-            Frame keyFrame = earlier.match();
-            if (first == null || keyFrame == null || keyFrame.offset() >= run.startOffset() || search.getLeadMillis() > MAX_DEVIATION_MILLIS) {
-                return completedFuture(false);
-            }
-            if (hasEndMark && Math.abs(first.timeMillis() - keyFrame.timeMillis() - expectedMillis) <= MAX_DEVIATION_MILLIS) {
-                return completedFuture(true);
-            }
-            return FrameReader.findFrame(group, group.startOffset(), frame -> frame.isPrimary() && (frame.lacksReference() || frame.offset() >= run.startOffset()))
-                    .thenApply(result -> result.match() != null && !result.match().lacksReference());
-        }));
+        return FrameReader.findFrame(run, run.startOffset(), Frame::isPrimary)
+                .thenCompose(search -> keySearch.thenCompose(earlier -> {
+                    Frame first = search.match();
+                    Frame keyFrame = earlier.match();
+                    if (first == null
+                            || keyFrame == null
+                            || keyFrame.offset() >= run.startOffset()
+                            || search.getLeadMillis() > MAX_DEVIATION_MILLIS) {
+                        return completedFuture(false);
+                    }
+                    if (hasEndMark
+                            && Math.abs(first.timeMillis() - keyFrame.timeMillis() - expectedMillis)
+                                    <= MAX_DEVIATION_MILLIS) {
+                        return completedFuture(true);
+                    }
+                    return FrameReader.findFrame(
+                                    group,
+                                    group.startOffset(),
+                                    frame -> frame.isPrimary()
+                                            && (frame.lacksReference() || frame.offset() >= run.startOffset()))
+                            .thenApply(result ->
+                                    result.match() != null && !result.match().lacksReference());
+                }));
     }
 }

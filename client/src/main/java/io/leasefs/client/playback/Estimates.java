@@ -21,7 +21,8 @@ final class Estimates {
 
     private Estimates() {}
 
-    static List<Run> estimateRuns(List<Recording> untimedFiles, List<Run> markedRuns, long fromMillis, long toMillis) throws IOException {
+    static List<Run> estimateRuns(List<Recording> untimedFiles, List<Run> markedRuns, long fromMillis, long toMillis)
+            throws IOException {
         var files = new ArrayList<Recording>();
         for (Recording file : untimedFiles.stream()
                 .sorted(Comparator.comparingLong(Estimates::getEndMillis))
@@ -38,7 +39,8 @@ final class Estimates {
                 files, file -> probeMillisPerByte(file).whenComplete((result, error) -> file.closeReader()));
         RangeMap<Long, Run> runsByTime = TreeRangeMap.create();
         markedRuns.stream()
-                .sorted(Comparator.comparingLong((Run run) -> run.file().getFileId()).reversed())
+                .sorted(Comparator.comparingLong((Run run) -> run.file().getFileId())
+                        .reversed())
                 .forEach(run -> runsByTime.put(Range.closedOpen(run.startMillis(), run.endMillis()), run));
         var runs = new ArrayList<Run>();
         for (int index = 0; index < files.size(); index++) {
@@ -72,7 +74,10 @@ final class Estimates {
         long endMillis = getEndMillis(file);
         // The start of the estimate is inexact.
         long startMillis = endMillis - durationMillis + Math.min(MARGIN_MILLIS, durationMillis / 2);
-        for (Run run : runsByTime.subRangeMap(Range.closedOpen(startMillis, endMillis)).asMapOfRanges().values()) {
+        for (Run run : runsByTime
+                .subRangeMap(Range.closedOpen(startMillis, endMillis))
+                .asMapOfRanges()
+                .values()) {
             endMillis = run.file().getFileId() < file.getFileId() ? 0 : Math.min(endMillis, run.startMillis());
         }
         return endMillis;

@@ -1,7 +1,7 @@
 package io.leasefs.client.playback;
 
-import static java.util.Objects.requireNonNullElse;
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
@@ -113,7 +113,8 @@ public final class Footage {
                     .toList();
             for (Run run : fileRuns) {
                 offsets.add(Range.closedOpen(
-                        run.headerOffset(), run.headerOffset() + run.requireContainer().getHeaderBytes()));
+                        run.headerOffset(),
+                        run.headerOffset() + run.requireContainer().getHeaderBytes()));
             }
             return trimRuns(fileRuns.stream()
                     .filter(run -> run.startOffset() <= endOffset && run.endOffset() > startOffset)
@@ -122,7 +123,8 @@ public final class Footage {
         // Which of two overlapping runs a playlist names depends on its range, so each counts by itself.
         try (RunCatalog catalog = loadRuns(limit, false, filter)) {
             for (Run run : catalog.getRuns()) {
-                offsets.add(Range.closedOpen(requireNonNullElse(run.reference(), run).startOffset(), run.endOffset()));
+                offsets.add(Range.closedOpen(
+                        requireNonNullElse(run.reference(), run).startOffset(), run.endOffset()));
             }
             return offsets.encloses(Range.closedOpen(startOffset, endOffset));
         }
@@ -144,8 +146,7 @@ public final class Footage {
             try (RunCatalog catalog = loadRuns(range, false, this::trimRuns)) {
                 Piece piece = fileId == 0
                         ? findNewestPiece(catalog, range)
-                        : findNextPiece(
-                                PiecePlanner.planPieces(catalog.getRuns(), range, true), fileId, fromMillis);
+                        : findNextPiece(PiecePlanner.planPieces(catalog.getRuns(), range, true), fileId, fromMillis);
                 if (piece != null) {
                     writer.writePiece(piece, true);
                     fileId = piece.run().file().getFileId();
@@ -207,7 +208,8 @@ public final class Footage {
                 .orElse(null);
     }
 
-    private RunCatalog loadRuns(TimeRange range, boolean includesEstimates, RunCatalog.RunFilter filter) throws IOException {
+    private RunCatalog loadRuns(TimeRange range, boolean includesEstimates, RunCatalog.RunFilter filter)
+            throws IOException {
         return RunCatalog.loadRuns(
                 client, path, range.clampTo(limit), includesEstimates && limit.equals(TimeRange.ALL), filter);
     }
@@ -217,13 +219,12 @@ public final class Footage {
     }
 
     private static boolean isPartOfFile(Run run) {
-        return run.startOffset() > 0 || (!run.isLive() && run.endOffset() < run.file().getEntry().getLength());
+        return run.startOffset() > 0
+                || (!run.isLive() && run.endOffset() < run.file().getEntry().getLength());
     }
 
     private List<Piece> planPieces(RunCatalog catalog, TimeRange range) throws IOException {
         TimeRange times = range.clampTo(limit);
-        return times.getDuration().isZero()
-                ? List.of()
-                : PiecePlanner.planPieces(catalog.getRuns(), times, false);
+        return times.getDuration().isZero() ? List.of() : PiecePlanner.planPieces(catalog.getRuns(), times, false);
     }
 }

@@ -1,11 +1,11 @@
 package io.leasefs.client.playback;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.leasefs.media.splice.Frame;
 import io.leasefs.media.splice.FrameScanner;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +45,8 @@ final class FrameReader {
     static CompletableFuture<Search> findFrame(Run run, long startOffset, Predicate<Frame> condition) {
         return run.getContainer()
                 .thenCompose(container -> container
-                        .map(header -> new FrameReader(run.file(), header.createFrameScanner(), run.endOffset(), condition)
+                        .map(header -> new FrameReader(
+                                        run.file(), header.createFrameScanner(), run.endOffset(), condition)
                                 .readWindow(startOffset, FIRST_WINDOW_BYTES))
                         .orElse(completedFuture(new Search(null, null, true))));
     }

@@ -56,22 +56,26 @@ final class LimitedRuns {
 
     private CompletableFuture<Run> trimStart(Run run) {
         Run reference = run.reference();
-        CompletableFuture<Boolean> keepsReference = reference == null || reference.clockStepCount() != run.clockStepCount()
-                ? completedFuture(false)
-                : startsWithinLimit(reference, reference.getStart());
-        return keepsReference.thenCompose(isKept -> isKept || (reference == null && run.startMillis() >= minMillis + MAX_LEAD_MILLIS)
-                ? completedFuture(run)
-                : MarkSearch.findStartFrom(run, minMillis)
-                        .thenCompose(start -> skipEarlyKeyFrames(run, start))
-                        .thenApply(run::withKeyFrameStart));
+        CompletableFuture<Boolean> keepsReference =
+                reference == null || reference.clockStepCount() != run.clockStepCount()
+                        ? completedFuture(false)
+                        : startsWithinLimit(reference, reference.getStart());
+        return keepsReference.thenCompose(
+                isKept -> isKept || (reference == null && run.startMillis() >= minMillis + MAX_LEAD_MILLIS)
+                        ? completedFuture(run)
+                        : MarkSearch.findStartFrom(run, minMillis)
+                                .thenCompose(start -> skipEarlyKeyFrames(run, start))
+                                .thenApply(run::withKeyFrameStart));
     }
 
     private CompletableFuture<Cut> skipEarlyKeyFrames(Run run, Cut start) {
         return start.offset() >= run.endOffset()
                 ? completedFuture(start)
-                : startsWithinLimit(run, start).thenCompose(isWithin -> isWithin
-                        ? completedFuture(start)
-                        : MarkSearch.findKeyFrame(run, start.offset() + 1).thenCompose(next -> skipEarlyKeyFrames(run, next)));
+                : startsWithinLimit(run, start)
+                        .thenCompose(isWithin -> isWithin
+                                ? completedFuture(start)
+                                : MarkSearch.findKeyFrame(run, start.offset() + 1)
+                                        .thenCompose(next -> skipEarlyKeyFrames(run, next)));
     }
 
     private CompletableFuture<Boolean> startsWithinLimit(Run run, Cut keyFrame) {
@@ -79,31 +83,42 @@ final class LimitedRuns {
         return marginMillis < 0 || marginMillis >= MAX_LEAD_MILLIS
                 ? completedFuture(marginMillis >= 0)
                 : FrameReader.findKeyFrame(run, keyFrame.offset())
-                        .thenApply(search -> search.match() != null && search.getLeadMillis() <= marginMillis + MAX_JITTER_MILLIS);
+                        .thenApply(search ->
+                                search.match() != null && search.getLeadMillis() <= marginMillis + MAX_JITTER_MILLIS);
     }
 
     private CompletableFuture<Cut> findEnd(Run run) {
         if (run.endMillis() > maxMillis) {
             return MarkSearch.findEndUpTo(run, maxMillis);
         }
-        return findArrivalBound(run).thenCompose(boundMillis -> boundMillis <= maxMillis
-                ? completedFuture(run.getEnd())
-                : MarkSearch.findKeyFrameBefore(run, run.endOffset()).thenCompose(keyFrame -> {
-                    Cut start = keyFrame.orElse(run.getStart());
-                    return FrameReader.findFrame(run, start.offset(), new UndatedFrame(keyFrame.isPresent(), run.endMillis() - start.timeMillis()))
-                            .thenApply(search -> search.match() == null && !search.isMalformed() ? run.getEnd() : start);
-                }));
+        return findArrivalBound(run)
+                .thenCompose(boundMillis -> boundMillis <= maxMillis
+                        ? completedFuture(run.getEnd())
+                        : MarkSearch.findKeyFrameBefore(run, run.endOffset()).thenCompose(keyFrame -> {
+                            Cut start = keyFrame.orElse(run.getStart());
+                            return FrameReader.findFrame(
+                                            run,
+                                            start.offset(),
+                                            new UndatedFrame(
+                                                    keyFrame.isPresent(), run.endMillis() - start.timeMillis()))
+                                    .thenApply(search ->
+                                            search.match() == null && !search.isMalformed() ? run.getEnd() : start);
+                        }));
     }
 
     /** Returns a time by which all bytes of {@code run} had arrived, or {@link Long#MAX_VALUE}. */
     private CompletableFuture<Long> findArrivalBound(Run run) {
         FootageFile entry = run.file().getEntry();
-        CompletableFuture<Optional<CaptureMark>> nextMark = run.isLive() || (!entry.getIsOpen() && run.endOffset() >= entry.getLength())
-                ? completedFuture(Optional.empty())
-                : run.file().readChunkMarks(run.endOffset(), run.endOffset(), Long.MAX_VALUE).thenApply(chunk -> chunk.marks().stream().findFirst());
+        CompletableFuture<Optional<CaptureMark>> nextMark =
+                run.isLive() || (!entry.getIsOpen() && run.endOffset() >= entry.getLength())
+                        ? completedFuture(Optional.empty())
+                        : run.file()
+                                .readChunkMarks(run.endOffset(), run.endOffset(), Long.MAX_VALUE)
+                                .thenApply(chunk -> chunk.marks().stream().findFirst());
         long fileBoundMillis = entry.getIsOpen() ? nowMillis : entry.getModificationTimeMillis();
         // A clock that has gone back, or a modification time that was set, bounds nothing.
-        return nextMark.thenApply(mark -> mark.map(next -> next.time().isClockStep() ? 0 : next.getEpochMillis()).orElse(fileBoundMillis))
+        return nextMark.thenApply(mark -> mark.map(next -> next.time().isClockStep() ? 0 : next.getEpochMillis())
+                        .orElse(fileBoundMillis))
                 .thenApply(millis -> millis < run.endMillis() - MAX_JITTER_MILLIS ? Long.MAX_VALUE : millis);
     }
 

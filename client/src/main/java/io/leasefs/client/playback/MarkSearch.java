@@ -1,10 +1,10 @@
 package io.leasefs.client.playback;
 
-import java.util.ArrayList;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import io.leasefs.client.playback.Recording.ChunkMarks;
 import io.leasefs.protocol.CaptureMark;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -39,10 +39,9 @@ final class MarkSearch {
         }
         return findFirstOffsetAfter(run, timeMillis)
                 .thenCompose(offset -> findCut(run, offset, false, MarkSearch::selectKeyFrame)
-                        .thenCompose(
-                                before -> before.isPresent()
-                                        ? CompletableFuture.completedFuture(before.get())
-                                        : findKeyFrame(run, offset)));
+                        .thenCompose(before -> before.isPresent()
+                                ? CompletableFuture.completedFuture(before.get())
+                                : findKeyFrame(run, offset)));
     }
 
     /** Returns the first key frame from {@code offset} on, or else the end of the run. */
@@ -58,7 +57,8 @@ final class MarkSearch {
     /** Returns the marks of {@code run} from its last key frame on, or none if it has no key frame. */
     static CompletableFuture<List<CaptureMark>> listMarksFromKeyFrame(Run run) {
         return findKeyFrameBefore(run, run.endOffset())
-                .thenCompose(keyFrame -> addMarks(new ArrayList<>(), run, keyFrame.orElse(run.getEnd()).offset()));
+                .thenCompose(keyFrame -> addMarks(
+                        new ArrayList<>(), run, keyFrame.orElse(run.getEnd()).offset()));
     }
 
     private static CompletableFuture<List<CaptureMark>> addMarks(List<CaptureMark> marks, Run run, long offset) {

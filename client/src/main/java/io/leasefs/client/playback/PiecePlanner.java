@@ -1,13 +1,11 @@
 package io.leasefs.client.playback;
 
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import com.google.common.collect.Iterables;
 import static io.leasefs.media.splice.Transition.CONTINUATION;
 import static io.leasefs.media.splice.Transition.HANDOVER;
 import static io.leasefs.media.splice.Transition.RESTART;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Iterables;
 import io.leasefs.client.FootageClient;
 import io.leasefs.client.playback.JunctionSearch.Junction;
 import io.leasefs.media.scan.ContainerFormat;
@@ -15,7 +13,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -67,8 +67,7 @@ final class PiecePlanner {
      *
      * @param isFollowing the earlier of two runs has been written to its end, so the later one repeats as little as possible
      */
-    static List<Piece> planPieces(List<Run> runs, TimeRange range, boolean isFollowing)
-            throws IOException {
+    static List<Piece> planPieces(List<Run> runs, TimeRange range, boolean isFollowing) throws IOException {
         var planner = new PiecePlanner(range, isFollowing);
         planner.selectRuns(runs);
         if (!planner.selections.isEmpty()) {
@@ -86,7 +85,9 @@ final class PiecePlanner {
                 .toList();
         runs.stream()
                 .filter(run -> !run.isEstimated() && !isFollowing)
-                .forEach(run -> runsByEnd.computeIfAbsent(run.endMillis(), time -> new ArrayList<>()).add(run));
+                .forEach(run -> runsByEnd
+                        .computeIfAbsent(run.endMillis(), time -> new ArrayList<>())
+                        .add(run));
         Run previous = null;
         for (int index = 0; index < runs.size(); index++) {
             Run run = runs.get(index);
@@ -178,8 +179,7 @@ final class PiecePlanner {
         List<Integer> indexes = IntStream.range(0, selections.size()).boxed().toList();
         // The header, the end and the starts are read at once.
         selections.get(0).run.getContainer();
-        CompletableFuture<Cut> lastEnd =
-                MarkSearch.findEnd(selections.get(selections.size() - 1).run, toMillis);
+        CompletableFuture<Cut> lastEnd = MarkSearch.findEnd(selections.get(selections.size() - 1).run, toMillis);
         List<Cut> starts = Futures.mapInParallel(selections, this::findStart);
         List<Optional<Junction>> junctions = Futures.mapInParallel(indexes, this::findJunction);
         List<Cut> ends = Futures.mapInParallel(indexes, index -> {
@@ -238,7 +238,9 @@ final class PiecePlanner {
 
     private boolean endsWith(Run reference) {
         Piece last = Iterables.getLast(pieces, null);
-        return last != null && last.run().file().equals(reference.file()) && last.end().offset() == reference.endOffset();
+        return last != null
+                && last.run().file().equals(reference.file())
+                && last.end().offset() == reference.endOffset();
     }
 
     /** Returns whether the pieces end before the frames of {@code reference}. */
@@ -260,7 +262,11 @@ final class PiecePlanner {
         for (Run copy : Iterables.limit(
                 Iterables.filter(
                         Iterables.concat(runsByEnd
-                                .subMap(endMillis - JunctionSearch.MAX_LATENESS_MILLIS, true, endMillis + 2 * ROUNDING_MILLIS, true)
+                                .subMap(
+                                        endMillis - JunctionSearch.MAX_LATENESS_MILLIS,
+                                        true,
+                                        endMillis + 2 * ROUNDING_MILLIS,
+                                        true)
                                 .descendingMap()
                                 .values()),
                         run -> !run.file().equals(piece.run().file())
@@ -280,14 +286,20 @@ final class PiecePlanner {
                 .orElse(null);
         if (junction != null
                 && !junction.start().hasLeadingFrames()
-                && FootageClient.waitForResult(FrameReader.countFrames(copy, junction.start().offset()))
-                        > FootageClient.waitForResult(FrameReader.countFrames(piece.run(), junction.end().offset()))) {
+                && FootageClient.waitForResult(
+                                FrameReader.countFrames(copy, junction.start().offset()))
+                        > FootageClient.waitForResult(FrameReader.countFrames(
+                                piece.run(), junction.end().offset()))) {
             pieces.remove(pieces.size() - 1);
             boolean isReplaced = junction.end().offset() <= piece.start().offset();
             if (!isReplaced) {
                 pieces.add(new Piece(piece.run(), piece.start(), junction.end(), piece.transition()));
             }
-            pieces.add(new Piece(copy, junction.start(), copy.getEnd(), isReplaced && piece.transition() == RESTART ? RESTART : HANDOVER));
+            pieces.add(new Piece(
+                    copy,
+                    junction.start(),
+                    copy.getEnd(),
+                    isReplaced && piece.transition() == RESTART ? RESTART : HANDOVER));
         }
     }
 
@@ -297,7 +309,8 @@ final class PiecePlanner {
             return completedFuture(run.getStart());
         }
         return MarkSearch.findStart(run, selection.fromMillis)
-                .thenApply(start -> run.reference() != null && (start.timeMillis() > selection.fromMillis || start.offset() == run.endOffset())
+                .thenApply(start -> run.reference() != null
+                                && (start.timeMillis() > selection.fromMillis || start.offset() == run.endOffset())
                         ? run.getStart()
                         : start);
     }

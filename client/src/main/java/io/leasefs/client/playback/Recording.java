@@ -1,7 +1,5 @@
 package io.leasefs.client.playback;
 
-import java.util.HashMap;
-import java.util.Collections;
 import com.google.common.collect.Lists;
 import io.leasefs.client.FootageClient;
 import io.leasefs.client.LeaseFsInputStream;
@@ -16,6 +14,8 @@ import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.FootageFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -110,7 +110,8 @@ final class Recording {
                 .thenApply(chunk -> new ChunkMarks(
                         Math.max(minOffset, chunk.startOffset),
                         Math.min(maxOffset, chunk.endOffset),
-                        chunk.marks.subList(countMarksBelow(chunk.marks, minOffset), countMarksBelow(chunk.marks, maxOffset))));
+                        chunk.marks.subList(
+                                countMarksBelow(chunk.marks, minOffset), countMarksBelow(chunk.marks, maxOffset))));
     }
 
     private static int countMarksBelow(List<CaptureMark> marks, long offset) {

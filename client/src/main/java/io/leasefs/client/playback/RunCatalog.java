@@ -38,7 +38,8 @@ final class RunCatalog implements AutoCloseable {
         this.toMillis = toMillis;
     }
 
-    static RunCatalog loadRuns(FootageClient client, FilePath path, TimeRange range, boolean includesEstimates, RunFilter filter)
+    static RunCatalog loadRuns(
+            FootageClient client, FilePath path, TimeRange range, boolean includesEstimates, RunFilter filter)
             throws IOException {
         // The margin finds the run that joins one at the edge.
         long fromMillis = Math.max(0, range.start().toEpochMilli() - Run.JOIN_TOLERANCE_MILLIS);
@@ -103,7 +104,9 @@ final class RunCatalog implements AutoCloseable {
                 clockStepCount += run.getIsClockStep() && !repeatsClockStep(previous, run) ? 1 : 0;
                 previous = run;
                 boolean isLive = file.getEntry().getIsOpen() && runIndex == fileRuns.size() - 1;
-                if (!run.getNeedsMarks() && ((isLive && run.getStartMillis() <= toMillis) || CaptureRuns.overlapsRange(run, fromMillis, toMillis))) {
+                if (!run.getNeedsMarks()
+                        && ((isLive && run.getStartMillis() <= toMillis)
+                                || CaptureRuns.overlapsRange(run, fromMillis, toMillis))) {
                     markedRuns.add(new Run(
                             file,
                             run.getStartOffset(),
@@ -113,7 +116,9 @@ final class RunCatalog implements AutoCloseable {
                             run.getIsDiscontinuity(),
                             false,
                             isLive,
-                            clockStepCount, 0, null));
+                            clockStepCount,
+                            0,
+                            null));
                 }
             }
         }

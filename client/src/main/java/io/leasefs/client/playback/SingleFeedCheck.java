@@ -53,7 +53,8 @@ final class SingleFeedCheck {
             String directory = run.file().getDirectory();
             lastRunsByDirectory.values().removeIf(last -> last.endMillis() <= run.startMillis());
             for (Run earlier : lastRunsByDirectory.values()) {
-                if (earlier.file().getDirectory().equals(directory) || earlier.clockStepCount() != run.clockStepCount()) {
+                if (earlier.file().getDirectory().equals(directory)
+                        || earlier.clockStepCount() != run.clockStepCount()) {
                     continue;
                 }
                 Set<String> pair = Set.of(directory, earlier.file().getDirectory());
@@ -65,7 +66,9 @@ final class SingleFeedCheck {
                 // A spool that is uploaded late gives consecutive files the same modification time.
                 long allowedMillis = MIN_COMPARED_OVERLAP_MILLIS + (isEstimated ? sum.maxRunMillis : 0);
                 long overlapMillis = isEstimated
-                        ? run.startMillis() + overlap.getMillis() - sum.overlaps.get(0).later.startMillis()
+                        ? run.startMillis()
+                                + overlap.getMillis()
+                                - sum.overlaps.get(0).later.startMillis()
                         : sum.totalMillis;
                 if (overlapMillis > allowedMillis && comparedCount++ < MAX_COMPARISON_COUNT) {
                     overlapsByPair.remove(pair);
@@ -74,7 +77,8 @@ final class SingleFeedCheck {
                     }
                 }
             }
-            lastRunsByDirectory.merge(directory, run, (last, next) -> next.endMillis() > last.endMillis() ? next : last);
+            lastRunsByDirectory.merge(
+                    directory, run, (last, next) -> next.endMillis() > last.endMillis() ? next : last);
         }
     }
 

@@ -44,7 +44,9 @@ final class StreamHeaders {
         List<RunStart> starts = listRunStarts(lastStartsByFile);
         List<Boolean> results = Futures.mapInParallel(
                 starts,
-                start -> start.file.readBytes(start.offset, Containers.SIGNATURE_BYTES).thenApply(Containers::startsOtherStream));
+                start -> start.file
+                        .readBytes(start.offset, Containers.SIGNATURE_BYTES)
+                        .thenApply(Containers::startsOtherStream));
         var offsetsByFile = new HashMap<Recording, NavigableSet<Long>>();
         for (int index = 0; index < starts.size(); index++) {
             if (results.get(index)) {
@@ -56,7 +58,9 @@ final class StreamHeaders {
         return runs.stream()
                 .map(run -> {
                     NavigableSet<Long> offsets = offsetsByFile.get(run.file());
-                    return offsets == null ? run : run.withDecoderInput(requireNonNull(offsets.floor(run.startOffset())), null);
+                    return offsets == null
+                            ? run
+                            : run.withDecoderInput(requireNonNull(offsets.floor(run.startOffset())), null);
                 })
                 .toList();
     }

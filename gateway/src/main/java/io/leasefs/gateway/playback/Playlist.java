@@ -112,7 +112,8 @@ record Playlist(List<Segment> segments, long firstSequence, long droppedDisconti
                 fileId = segment.fileId();
                 uri = uriFormatter.apply(segment.path());
                 if (segment.getHeaderBytes() > 0) {
-                    text.write("#EXT-X-MAP:URI=\"" + uri + "\",BYTERANGE=\"" + segment.getHeaderBytes() + "@" + headerOffset + "\"\n");
+                    text.write("#EXT-X-MAP:URI=\"" + uri + "\",BYTERANGE=\"" + segment.getHeaderBytes() + "@"
+                            + headerOffset + "\"\n");
                 }
             }
             text.write("#EXT-X-PROGRAM-DATE-TIME:" + TimeRange.formatTime(Instant.ofEpochMilli(segment.startMillis()))

@@ -1,58 +1,33 @@
 package io.leasefs.gateway.playback;
 
 import static io.leasefs.gateway.playback.TestFeed.createRange;
-import static io.leasefs.gateway.playback.TestFeed.getSeconds;
 import static io.leasefs.gateway.playback.TestFeed.getTime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.within;
 
 import com.google.common.collect.Iterables;
-import com.google.common.primitives.Bytes;
-import io.leasefs.client.ClientConfig;
 import io.leasefs.client.CreateOptions;
-import io.leasefs.client.LeaseFsClient;
-import io.leasefs.client.LeaseFsInputStream;
 import io.leasefs.client.LeaseFsOutputStream;
-import io.leasefs.client.playback.Clip;
-import io.leasefs.client.playback.Footage;
 import io.leasefs.client.playback.Segment;
-import io.leasefs.client.playback.TimeRange;
-import io.leasefs.client.playback.Timeline;
 import io.leasefs.client.playback.UnplayableFootageException;
 import io.leasefs.gateway.playback.TestFeed.Format;
 import io.leasefs.gateway.playback.TestFeed.Source;
 import io.leasefs.gateway.playback.TestFeed.Upload;
-import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.protocol.CaptureTime;
 import io.leasefs.protocol.error.NotFoundException;
 import io.leasefs.testkit.Clips;
-import io.leasefs.testkit.Programs;
-import io.leasefs.testkit.embedded.EmbeddedCluster;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Footage is what has a picture, whatever the pauses in its arrival. */
 class DecodableFootageTest extends FootageTestCase {
     private static final String AUDIO_BEFORE_VIDEO = Clips.H264_AND_AAC
-            + " -bf 0 -sc_threshold 0 -vf select=gte(n\\,150) -vsync vfr -max_interleave_delta 0 -pes_payload_size 0" + Clips.MPEG_TS;
+            + " -bf 0 -sc_threshold 0 -vf select=gte(n\\,150) -vsync vfr -max_interleave_delta 0 -pes_payload_size 0"
+            + Clips.MPEG_TS;
 
     @Test
     void startsFootageAtVideoAfterAudio() throws Exception {
@@ -61,7 +36,9 @@ class DecodableFootageTest extends FootageTestCase {
         upload.writePackets(stream);
         upload.writer.closeAtEnd();
 
-        assertThat(listSpanStarts()).singleElement().satisfies(start -> assertThat(start).isBetween(5.9, 6.1));
+        assertThat(listSpanStarts())
+                .singleElement()
+                .satisfies(start -> assertThat(start).isBetween(5.9, 6.1));
         assertStartsWithVideo(stream);
     }
 
@@ -69,7 +46,8 @@ class DecodableFootageTest extends FootageTestCase {
     void startsClipAtVideoIfAudioHasMarksOfKeyFrames() throws Exception {
         byte[] stream = Clips.encodeClip(8, AUDIO_BEFORE_VIDEO);
         List<Integer> videoOffsets = Clips.findVideoFrames(stream);
-        try (LeaseFsOutputStream output = client.createFile(feed.path + "/old.ts", CreateOptions.DEFAULT.withCreateParents(true))) {
+        try (LeaseFsOutputStream output =
+                client.createFile(feed.path + "/old.ts", CreateOptions.DEFAULT.withCreateParents(true))) {
             // The tables precede each key frame.
             int videoOffset = videoOffsets.getFirst() - 2 * 188;
             for (int second = 0; second < 6; second++) {
@@ -107,13 +85,17 @@ class DecodableFootageTest extends FootageTestCase {
 
         assertThat(decodeClip(4.2, 4.8)).isEqualTo(source.frames().subList(0, 50));
         assertThat(decodeClip(8.5, 9)).isEqualTo(source.frames().subList(0, 100));
-        assertThat(feed.decodeFrames(readPlaylist(feed.footage, createRange(8.5, 11)))).isEqualTo(source.frames());
+        assertThat(feed.decodeFrames(readPlaylist(feed.footage, createRange(8.5, 11))))
+                .isEqualTo(source.frames());
     }
 
     @Test
     void startsTimeLapseAtKeyFrame() throws Exception {
         Source source = feed.divideSource(
-                Format.TS, 1, Clips.runFfmpeg("-f lavfi -i testsrc2=rate=0.4 -frames:v 25 -c:v libx264 -bf 0 -g 10 -sc_threshold 0 -f mpegts -"));
+                Format.TS,
+                1,
+                Clips.runFfmpeg(
+                        "-f lavfi -i testsrc2=rate=0.4 -frames:v 25 -c:v libx264 -bf 0 -g 10 -sc_threshold 0 -f mpegts -"));
         Upload upload = feed.startUpload(source);
         upload.writePackets(source.bytes());
         upload.writer.closeAtEnd();
@@ -133,13 +115,17 @@ class DecodableFootageTest extends FootageTestCase {
 
         assertThat(listSpanStarts()).containsExactly(0.0, 8.0);
         assertThat(decodeClip(0, 20))
-                .containsExactlyElementsOf(Iterables.concat(source.frames().subList(0, 100), source.frames().subList(200, 250)));
+                .containsExactlyElementsOf(Iterables.concat(
+                        source.frames().subList(0, 100), source.frames().subList(200, 250)));
     }
 
     @ParameterizedTest
     @ValueSource(strings = {" -bf 0", "", " -c:v libx265 -x265-params log-level=none:scenecut=0"})
     void keepsFramesOfEncoderThatPausedWithItsTimestamps(String options) throws Exception {
-        Source source = feed.encodeSource(Format.TS, 4, " -an -g 100" + options + " -bsf:v setts=pts=PTS+gte(N\\,40)*20/TB:dts=DTS+gte(N\\,40)*20/TB");
+        Source source = feed.encodeSource(
+                Format.TS,
+                4,
+                " -an -g 100" + options + " -bsf:v setts=pts=PTS+gte(N\\,40)*20/TB:dts=DTS+gte(N\\,40)*20/TB");
         Upload upload = feed.startUpload(source);
         upload.writeFrames(0, 40, 0);
         upload.writeFrames(40, 100, 21.6);
@@ -162,7 +148,8 @@ class DecodableFootageTest extends FootageTestCase {
         upload.writer.closeAtEnd();
 
         assertThat(decodeClip(24.1, 30)).isEqualTo(second.frames().subList(125, 150));
-        assertThat(feed.decodeFrames(readPlaylist(feed.footage, createRange(24.1, 30)))).isEqualTo(second.frames().subList(125, 150));
+        assertThat(feed.decodeFrames(readPlaylist(feed.footage, createRange(24.1, 30))))
+                .isEqualTo(second.frames().subList(125, 150));
         assertThat(decodeClip(0, 30)).containsExactlyElementsOf(Iterables.concat(first.frames(), second.frames()));
     }
 
@@ -177,7 +164,8 @@ class DecodableFootageTest extends FootageTestCase {
         }
         upload.writer.closeAtEnd();
 
-        assertThatThrownBy(() -> feed.footage.openClip(createRange(0, 20))).isInstanceOf(UnplayableFootageException.class);
+        assertThatThrownBy(() -> feed.footage.openClip(createRange(0, 20)))
+                .isInstanceOf(UnplayableFootageException.class);
         assertThat(decodeClip(10, 20)).isEqualTo(second.frames());
     }
 
@@ -197,7 +185,8 @@ class DecodableFootageTest extends FootageTestCase {
     private void assertStartsWithVideo(byte[] stream) throws Exception {
         assertThatThrownBy(() -> feed.footage.openClip(createRange(2, 4))).isInstanceOf(NotFoundException.class);
         Segment first = feed.footage.listSegments(createRange(0, 20), true).getFirst();
-        assertThat((long) Clips.findVideoFrames(stream).getFirst()).isBetween(first.startOffset(), first.startOffset() + 3 * 188);
+        assertThat((long) Clips.findVideoFrames(stream).getFirst())
+                .isBetween(first.startOffset(), first.startOffset() + 3 * 188);
         assertThat(listFrameTimes(feed.readClip(createRange(0, 20)), "v")).hasSize(50);
     }
 }

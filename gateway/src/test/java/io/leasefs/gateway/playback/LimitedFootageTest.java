@@ -1,51 +1,19 @@
 package io.leasefs.gateway.playback;
 
-import static io.leasefs.gateway.playback.TestFeed.createRange;
-import static io.leasefs.gateway.playback.TestFeed.getSeconds;
-import static io.leasefs.gateway.playback.TestFeed.getTime;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.within;
 
-import com.google.common.collect.Iterables;
 import com.google.common.primitives.Bytes;
-import io.leasefs.client.ClientConfig;
-import io.leasefs.client.CreateOptions;
-import io.leasefs.client.LeaseFsClient;
-import io.leasefs.client.LeaseFsInputStream;
 import io.leasefs.client.LeaseFsOutputStream;
-import io.leasefs.client.playback.Clip;
 import io.leasefs.client.playback.Footage;
-import io.leasefs.client.playback.Segment;
 import io.leasefs.client.playback.TimeRange;
-import io.leasefs.client.playback.Timeline;
-import io.leasefs.client.playback.UnplayableFootageException;
 import io.leasefs.gateway.playback.TestFeed.Format;
 import io.leasefs.gateway.playback.TestFeed.Source;
 import io.leasefs.gateway.playback.TestFeed.Upload;
-import io.leasefs.metadata.config.MetadataSettings;
-import io.leasefs.protocol.CaptureTime;
-import io.leasefs.protocol.error.NotFoundException;
 import io.leasefs.testkit.Clips;
-import io.leasefs.testkit.Programs;
-import io.leasefs.testkit.embedded.EmbeddedCluster;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.time.InstantSource;
-import java.util.Arrays;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -56,7 +24,8 @@ class LimitedFootageTest extends FootageTestCase {
     void omitsAudioThatContinuesAfterLastPicture(String selection) throws Exception {
         Upload upload = feed.startUpload(feed.encodeSource(Format.TS, 1, ""));
         upload.writePackets(Clips.runFfmpeg("-f lavfi -i testsrc2=d=14 -f lavfi -i sine=d=14" + Clips.H264_AND_AAC
-                + " -bf 0 -sc_threshold 0 -vf select=" + selection + " -vsync vfr -max_interleave_delta 0 -f mpegts -"));
+                + " -bf 0 -sc_threshold 0 -vf select=" + selection
+                + " -vsync vfr -max_interleave_delta 0 -f mpegts -"));
         upload.writer.closeAtEnd();
         Footage link = limitFootage(-5, 6);
 
@@ -77,7 +46,8 @@ class LimitedFootageTest extends FootageTestCase {
         output.flushAsync().join();
         client.recoverLease(upload.filePath);
 
-        assertThat(feed.decodeFrames(readClip(limitFootage(-5, 6), TimeRange.ALL))).isEqualTo(source.frames().subList(0, 75));
+        assertThat(feed.decodeFrames(readClip(limitFootage(-5, 6), TimeRange.ALL)))
+                .isEqualTo(source.frames().subList(0, 75));
         assertThat(decodeClip(0, 6)).isEqualTo(source.frames().subList(0, 75));
     }
 
@@ -96,9 +66,12 @@ class LimitedFootageTest extends FootageTestCase {
         int fragmentOffset = Clips.findFragment(source.bytes(), 1);
 
         // The fragment of second 1 has the key frame of second 1.6.
-        assertThat(limitFootage(1.5, 20).isWithinLimit(fileId, fragmentOffset, fragmentOffset + 100)).isFalse();
-        assertThat(feed.decodeFrames(readClip(limitFootage(1.5, 20), TimeRange.ALL))).isEqualTo(source.frames().subList(80, 225));
-        assertThat(feed.decodeFrames(readClip(limitFootage(0.9, 20), TimeRange.ALL))).isEqualTo(source.frames().subList(40, 225));
+        assertThat(limitFootage(1.5, 20).isWithinLimit(fileId, fragmentOffset, fragmentOffset + 100))
+                .isFalse();
+        assertThat(feed.decodeFrames(readClip(limitFootage(1.5, 20), TimeRange.ALL)))
+                .isEqualTo(source.frames().subList(80, 225));
+        assertThat(feed.decodeFrames(readClip(limitFootage(0.9, 20), TimeRange.ALL)))
+                .isEqualTo(source.frames().subList(40, 225));
     }
 
     @ParameterizedTest
@@ -110,8 +83,10 @@ class LimitedFootageTest extends FootageTestCase {
         upload.writeSeconds(3, 6, 20);
         upload.writer.closeAtEnd();
 
-        assertThat(feed.decodeFrames(readClip(limitFootage(-5, 8), TimeRange.ALL))).isEqualTo(source.frames().subList(0, 50));
-        assertThat(feed.decodeFrames(readClip(limitFootage(-5, 30), TimeRange.ALL))).isEqualTo(source.frames());
+        assertThat(feed.decodeFrames(readClip(limitFootage(-5, 8), TimeRange.ALL)))
+                .isEqualTo(source.frames().subList(0, 50));
+        assertThat(feed.decodeFrames(readClip(limitFootage(-5, 30), TimeRange.ALL)))
+                .isEqualTo(source.frames());
     }
 
     @ParameterizedTest
@@ -120,7 +95,8 @@ class LimitedFootageTest extends FootageTestCase {
         Source source = feed.encodeSource(format, 3, "");
         feed.recordFile(source, 0);
 
-        assertThat(feed.decodeFrames(readClip(limitFootage(0, 8), TimeRange.ALL))).isEqualTo(source.frames());
+        assertThat(feed.decodeFrames(readClip(limitFootage(0, 8), TimeRange.ALL)))
+                .isEqualTo(source.frames());
     }
 
     @Test
@@ -132,7 +108,9 @@ class LimitedFootageTest extends FootageTestCase {
         upload.writeFrames(40, 100, 8);
         upload.writer.closeAtEnd();
 
-        assertThat(feed.decodeFrames(readPlaylist(limitFootage(-5, 20), TimeRange.ALL))).isEqualTo(source.frames());
-        assertThat(feed.decodeFrames(readPlaylist(limitFootage(2, 20), TimeRange.ALL))).isEqualTo(source.frames().subList(75, 100));
+        assertThat(feed.decodeFrames(readPlaylist(limitFootage(-5, 20), TimeRange.ALL)))
+                .isEqualTo(source.frames());
+        assertThat(feed.decodeFrames(readPlaylist(limitFootage(2, 20), TimeRange.ALL)))
+                .isEqualTo(source.frames().subList(75, 100));
     }
 }

@@ -1,6 +1,5 @@
 package io.leasefs.media.matroska;
 
-import io.leasefs.media.splice.FrameScanner;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -10,6 +9,7 @@ import io.leasefs.media.codec.ParameterSets;
 import io.leasefs.media.scan.ContainerFormat;
 import io.leasefs.media.splice.Container;
 import io.leasefs.media.splice.FrameDigest;
+import io.leasefs.media.splice.FrameScanner;
 import io.leasefs.media.splice.Remuxer;
 import io.leasefs.media.splice.TrackFormats;
 import java.io.IOException;

@@ -33,7 +33,8 @@ final class MatroskaFrameScanner implements FrameScanner {
             int bodyIndex = (int) index + element.headerBytes();
             ByteBuffer body = bytes.slice(bodyIndex, (int) Math.min(bodyBytes, bytes.limit() - bodyIndex));
             // The references of a group follow its block.
-            if (!isLast && body.limit() < (id == Element.BLOCK_GROUP ? bodyBytes : Math.min(bodyBytes, LOOKAHEAD_BYTES))) {
+            if (!isLast
+                    && body.limit() < (id == Element.BLOCK_GROUP ? bodyBytes : Math.min(bodyBytes, LOOKAHEAD_BYTES))) {
                 break;
             }
             if (id == Element.TIMESTAMP) {

@@ -1,10 +1,10 @@
 package io.leasefs.media.mp4;
 
-import io.leasefs.media.splice.FrameScanner;
 import io.leasefs.media.codec.ParameterSets;
 import io.leasefs.media.scan.ContainerFormat;
 import io.leasefs.media.splice.Container;
 import io.leasefs.media.splice.FrameDigest;
+import io.leasefs.media.splice.FrameScanner;
 import io.leasefs.media.splice.Remuxer;
 import io.leasefs.media.splice.TrackFormats;
 import java.io.IOException;

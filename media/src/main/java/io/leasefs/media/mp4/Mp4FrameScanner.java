@@ -22,7 +22,8 @@ final class Mp4FrameScanner implements FrameScanner {
 
     Mp4FrameScanner(Mp4Container container) {
         movie = container.movie;
-        lossDetector = container.formats.createLossDetector(movie.tracks().get(0).id());
+        lossDetector =
+                container.formats.createLossDetector(movie.tracks().get(0).id());
     }
 
     @Override

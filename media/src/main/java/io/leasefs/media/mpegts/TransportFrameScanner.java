@@ -27,7 +27,9 @@ final class TransportFrameScanner implements FrameScanner {
     @Override
     public long scanFrames(ByteBuffer bytes, long offset, boolean isLast, Consumer<Frame> consumer) {
         int index = 0;
-        for (; index + layout.totalBytes + (isLast ? 0 : LOOKAHEAD_BYTES) <= bytes.limit(); index += layout.totalBytes) {
+        for (;
+                index + layout.totalBytes + (isLast ? 0 : LOOKAHEAD_BYTES) <= bytes.limit();
+                index += layout.totalBytes) {
             var packet = new TransportPacket(bytes, index + layout.prefixBytes);
             if (!packet.isWellFormed()) {
                 return -1;

@@ -1,8 +1,5 @@
 package io.leasefs.media.mpegts;
 
-import java.util.Map;
-import java.util.HashMap;
-import io.leasefs.media.splice.FrameScanner;
 import static io.leasefs.media.mpegts.ElementaryStream.VIDEO_STREAM_ID;
 
 import com.google.protobuf.ByteString;
@@ -11,6 +8,7 @@ import io.leasefs.media.parser.Match;
 import io.leasefs.media.scan.ContainerFormat;
 import io.leasefs.media.splice.Container;
 import io.leasefs.media.splice.FrameDigest;
+import io.leasefs.media.splice.FrameScanner;
 import io.leasefs.media.splice.Remuxer;
 import io.leasefs.media.time.CaptureTimer;
 import java.io.IOException;
@@ -18,7 +16,9 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package io.leasefs.media.mpegts;
 
-import io.leasefs.media.codec.Codec;
 import io.leasefs.media.codec.BrokenLinkMarker;
+import io.leasefs.media.codec.Codec;
 import io.leasefs.media.splice.Container;
 import io.leasefs.media.splice.Remuxer;
 import io.leasefs.media.splice.TimestampShift;

@@ -1,13 +1,13 @@
 package io.leasefs.media.splice;
 
-import java.util.function.Predicate;
-import io.leasefs.media.codec.Codec;
-import io.leasefs.media.codec.FrameNumbers;
 import com.google.protobuf.ByteString;
 import io.leasefs.media.codec.BrokenLinkMarker;
+import io.leasefs.media.codec.Codec;
+import io.leasefs.media.codec.FrameNumbers;
 import io.leasefs.media.codec.ParameterSets;
 import java.nio.ByteBuffer;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The tracks of an MP4 or Matroska header by id, and what a stream with that header needs to carry the frames of another. */
