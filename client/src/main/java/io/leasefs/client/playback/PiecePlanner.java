@@ -202,11 +202,11 @@ final class PiecePlanner {
                 extendLastPiece();
             }
             Cut start = junction == null ? starts.get(index) : junction.start();
-            Run reference = selection.run.reference();
-            boolean needsReference = junction == null && reference != null && start.equals(selection.run.getStart());
-            if (needsReference && !endsWith(reference) && (selection.overlapsPrevious || !canAppend(reference))) {
+            Run reference =
+                    junction == null && start.equals(selection.run.getStart()) ? selection.run.reference() : null;
+            if (reference != null && !endsWith(reference) && (selection.overlapsPrevious || !canAppend(reference))) {
                 start = FootageClient.waitForResult(MarkSearch.findKeyFrame(selection.run, start.offset()));
-                needsReference = false;
+                reference = null;
             }
             Cut end = ends.get(index);
             if (start.offset() >= end.offset() || start.timeMillis() >= toMillis) {
@@ -219,7 +219,7 @@ final class PiecePlanner {
                         && !pieces.isEmpty()
                         && selection.run.requireContainer().getFormat() == ContainerFormat.FRAGMENTED_MP4;
                 pieces.add(new Piece(selection.run, start, end, isContinuation ? CONTINUATION : HANDOVER));
-            } else if (needsReference && reference != null) {
+            } else if (reference != null) {
                 if (!endsWith(reference)) {
                     pieces.add(new Piece(reference, reference.getStart(), reference.getEnd(), RESTART));
                 }
@@ -273,7 +273,7 @@ final class PiecePlanner {
                                 && canShareFrames(run, piece.run())
                                 && run.endMillis() < toMillis),
                 MAX_SEARCHED_RUN_COUNT)) {
-            extendWithCopy(Iterables.getLast(pieces), copy);
+            extendWithCopy(pieces.get(pieces.size() - 1), copy);
         }
     }
 

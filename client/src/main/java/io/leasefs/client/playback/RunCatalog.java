@@ -177,7 +177,7 @@ final class RunCatalog implements AutoCloseable {
             }
             rangeMarks.forEach(builder::addMark);
             // The last byte of each flush has a mark, so the bytes after such a mark have no time.
-            CaptureMark last = Iterables.getLast(rangeMarks);
+            CaptureMark last = rangeMarks.get(rangeMarks.size() - 1);
             boolean startsFrame = last.time().isKeyFrame() || last.time().isDiscontinuity();
             fileRuns.addAll(builder.listRuns(startsFrame ? run.getEndOffset() : last.offset() + 1));
         }
