@@ -93,6 +93,17 @@ public record ChunkServerSettings(
                 journalBytes);
     }
 
+    public ChunkServerSettings withHeapBytes(long byteCount) {
+        return new ChunkServerSettings(
+                scrubPeriod,
+                scrubBytesPerSecond,
+                copyBytesPerSecond,
+                writeBufferBytes,
+                sliceReplicaCount,
+                byteCount,
+                journalBytes);
+    }
+
     public ChunkServerSettings withJournalBytes(long byteCount) {
         return new ChunkServerSettings(
                 scrubPeriod,

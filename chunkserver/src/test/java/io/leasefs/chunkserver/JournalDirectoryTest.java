@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver;
 
+import io.leasefs.protocol.disk.Disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.chunkserver.ChunkServerFixture.Server;
@@ -65,6 +66,18 @@ final class JournalDirectoryTest {
         restartServer();
 
         assertThat(listJournals()).isEqualTo(expectedNames);
+    }
+
+    @Test
+    void keepsJournalOfDiskWhoseStateIsDamaged() {
+        List<String> expectedNames = listJournals();
+        server.host.cutPower();
+        server.disks.getLast().flipBit("journal-state", 100);
+        server.disks.getLast().flipBit("journal-state", Disk.BLOCK_BYTES + 100);
+
+        restartServer();
+
+        assertThat(listJournals()).containsAll(expectedNames);
     }
 
     @Test

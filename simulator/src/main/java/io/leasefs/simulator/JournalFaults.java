@@ -44,7 +44,8 @@ record JournalFaults(
             deleteLocalJournals(scheduler.drawElement(server.getDisks()));
             return server::startProcess;
         }
-        switch (scheduler.getRandom().nextInt(4)) {
+        int faultIndex = scheduler.getRandom().nextInt(4);
+        switch (faultIndex) {
             case 0 -> disk.wipeDisk();
             case 1 -> disk.setFailed(true);
             case 2 -> flipBits(disk);
@@ -60,6 +61,9 @@ record JournalFaults(
             server.startProcess();
         }
         return () -> {
+            if (faultIndex == 1) {
+                disk.remountDisk();
+            }
             disk.setFailed(false);
             disk.clearTransientFaults();
             server.formatJournalDisk();

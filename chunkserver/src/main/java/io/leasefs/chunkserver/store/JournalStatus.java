@@ -12,7 +12,7 @@ import java.util.List;
  * @param pendingFileCount the replicas that have no file yet
  * @param delayNanos positive while writers should prefer other disks
  * @param isDegraded whether the configured journal cannot be used, so that flushes wait for the data disk
- * @param hasMissingJournal whether the load could not open a journal that may hold packets
+ * @param hasMissingJournal whether the load could not open a journal that may hold packets, or has lost the list of them
  * @param hasOfflineJournal whether a journal that has failed since the load holds packets, and cannot be read now
  * @param hasUsedDirectory whether the disk has had a journal in {@code journal.directory} since that was set
  * @param externalFileNames the files in {@code journal.directory} that the disk uses

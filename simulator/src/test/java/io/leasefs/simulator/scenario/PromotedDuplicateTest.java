@@ -64,14 +64,18 @@ class PromotedDuplicateTest {
             lastDisk.setFailed(false);
             lastDisk.restoreSnapshot(emptySnapshot);
         });
+        // The copy that displaces the short replica must go to the other disk, whichever has its turn.
+        disk.consumeFreeSpace();
         servers.forEach(SimulatedNode::startProcess);
         areSealsLost = false;
         cluster.restoreBackup(olderBackup);
         cluster.runFor(Duration.ofSeconds(90));
         assertThat(cluster.isFileClosed(PATH)).isTrue();
         assertThat(containsBytes(disk, lastBytes)).isFalse();
+        assertThat(containsBytes(server.getDisks().getLast(), lastBytes)).isTrue();
 
         server.crashProcess();
+        disk.resetCapacity();
         SimulatedDisk lastDisk = server.getDisks().getLast();
         lastDisk.restoreSnapshot(lostSnapshots.get(lastDisk));
         cluster.restoreBackup(newerBackup);

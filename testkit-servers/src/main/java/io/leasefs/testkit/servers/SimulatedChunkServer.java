@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedChunkServer extends SimulatedNode {
     private static final String REPLICA_DIRECTORY = "replicas/";
 
+    /** The default of a real server. With the heap size of this JVM, a seed would give another run in another JVM. */
+    private static final long HEAP_BYTES = 2L << 30;
+
     /** What one report connection has carried. */
     private static final class ReportedState {
         final Map<ChunkId, ReplicaState> replicas = new TreeMap<>();
@@ -54,7 +57,7 @@ public final class SimulatedChunkServer extends SimulatedNode {
         super(host);
         this.scheduler = scheduler;
         this.config = config;
-        settings = options.chunkServerSettings();
+        settings = options.chunkServerSettings().withHeapBytes(HEAP_BYTES);
         disks = IntStream.range(0, options.diskCount())
                 .mapToObj(index -> new SimulatedDisk(scheduler, host.getName() + "-disk-" + index))
                 .toList();

@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver.store.file;
 
+import io.leasefs.protocol.Packets;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.store.ReplicaHeader;
 import io.leasefs.chunkserver.store.StoredReplica;
@@ -30,6 +31,8 @@ final class InventoryLoader {
 
     /** The serial numbers that have records and a file without their journal's id. */
     private final Set<Long> completeSerialNumbers = new HashSet<>();
+
+    private boolean hasReplicaWithEpoch;
 
     private InventoryLoader(FileReplicaStore store) {
         this.store = store;
@@ -65,6 +68,7 @@ final class InventoryLoader {
 
     private void addFile(ReplicaFileName fileName, List<LoadedJournal> journals) throws IOException {
         store.recordHeader(fileName.header());
+        hasReplicaWithEpoch |= fileName.header().packetEpoch() != Packets.NO_EPOCH;
         if (fileName.kind().hasPipeline()) {
             // The previous process may have ended between a failed sync and its truncation.
             store.disk.dropCleanPages(fileName.getPath());
@@ -90,6 +94,9 @@ final class InventoryLoader {
     }
 
     private CompletableFuture<Void> scanReplicas(List<LoadedJournal> journals) {
+        if (hasReplicaWithEpoch) {
+            store.journals.recordEarlierUse();
+        }
         Map<Long, Journal> journalsById = new LinkedHashMap<>();
         for (LoadedJournal loaded : journals) {
             journalsById.put(loaded.journal().getId(), loaded.journal());

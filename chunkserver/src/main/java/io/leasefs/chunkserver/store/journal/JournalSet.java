@@ -92,6 +92,7 @@ public final class JournalSet {
     private @Nullable Journal activeJournal;
     private @Nullable JournalDescriptor createdJournal;
     private boolean hasLostRecords;
+    private boolean hasStoredState;
     private boolean hasUsedDirectory;
     private boolean hasMissingJournal;
     private boolean hasUnreadableBlocks;
@@ -143,6 +144,7 @@ public final class JournalSet {
         return DiskTasks.submitTask(dataDisk.writeExecutor(), loop, () -> JournalStateFile.readState(dataDisk.disk()))
                 .thenCompose(state -> {
                     hasLostRecords = state.getHasLostRecords();
+                    hasStoredState = state.getSequenceNumber() > 0;
                     hasUsedDirectory = options.device() != null
                             && (state.getHasUsedDirectory()
                                     || state.getJournalsList().stream().anyMatch(JournalDescriptor::getIsExternal));
@@ -181,6 +183,11 @@ public final class JournalSet {
         hasLostRecords = true;
     }
 
+    /** Records that the disk has a replica of a release with journals, so that a missing state is a lost one. */
+    public void recordEarlierUse() {
+        hasLostRecords |= !hasStoredState;
+    }
+
     /** Returns whether errors that may still end hide records. */
     public boolean isProvisional() {
         return isDeviceOffline || readErrorNanoTime != null;
@@ -205,7 +212,7 @@ public final class JournalSet {
                 pendingFileCount,
                 delayNanos,
                 isDegraded() || isProvisional(),
-                hasMissingJournal,
+                hasMissingJournal || (hasLostRecords && !hasStoredState),
                 journals.stream().anyMatch(Journal::isOffline),
                 hasUsedDirectory,
                 Stream.concat(state.getJournalsList().stream(), state.getUnusedJournalsList().stream())

@@ -1,5 +1,6 @@
 package io.leasefs.chunkserver.store.journal;
 
+import java.nio.file.NotDirectoryException;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.leasefs.chunkserver.wire.JournalDescriptor;
 import io.leasefs.chunkserver.wire.JournalState;
@@ -38,7 +39,7 @@ final class JournalStateFile {
                 }
             }
         } catch (NoSuchFileException _) {
-            return state;
+            return state.toBuilder().setHasLostRecords(hasLocalJournal(disk)).build();
         }
         if (state.getSequenceNumber() > 0) {
             return state;
@@ -76,6 +77,15 @@ final class JournalStateFile {
     static void checkMounted(Disk disk) throws IOException {
         if (!disk.listDirectory("").contains(REPLICA_DIRECTORY)) {
             throw new NoSuchFileException(disk.getName() + "/" + REPLICA_DIRECTORY);
+        }
+    }
+
+    /** The state precedes the first journal. */
+    private static boolean hasLocalJournal(Disk disk) throws IOException {
+        try {
+            return disk.listDirectory(RingFile.DIRECTORY).stream().anyMatch(JournalSet::isJournalFile);
+        } catch (NoSuchFileException | NotDirectoryException _) {
+            return false;
         }
     }
 

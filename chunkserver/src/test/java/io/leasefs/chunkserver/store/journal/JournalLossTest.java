@@ -77,6 +77,26 @@ final class JournalLossTest {
         }
     }
 
+    /** No name refers to the journal. A local one is evidence of the loss, and otherwise a sealed replica is. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void missingStateCountsAsLostRecords(boolean isExternal) throws IOException {
+        journal = new JournalFixture(1, isExternal, 4 << 20);
+        fixture = journal.fixture;
+        if (isExternal) {
+            UnsealedReplica replica = journal.createReplica(SEALED);
+            journal.appendFlush(replica, FLUSH_BYTES);
+            fixture.waitFor(replica.sealReplica(0, FLUSH_BYTES));
+        }
+        journal.appendFlush(journal.createReplica(UNKNOWN), FLUSH_BYTES);
+        fixture.host.cutPower();
+        fixture.simulatedDisk.mountDisk().deleteFile("journal-state");
+
+        journal.restartStore();
+
+        assertThat(fixture.store.hasLostRecords()).isTrue();
+    }
+
     @Test
     void emptyMountPointIsOfflineUntilItIsFormatted() {
         writeReplicas();
