@@ -1,10 +1,10 @@
 package io.leasefs.chunkserver;
 
-import io.leasefs.protocol.disk.Disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.chunkserver.ChunkServerFixture.Server;
 import io.leasefs.chunkserver.store.journal.JournalSet;
+import io.leasefs.protocol.disk.Disk;
 import io.leasefs.protocol.disk.DiskFile;
 import io.leasefs.testkit.SimulatedDisk;
 import java.io.IOException;

@@ -1,6 +1,5 @@
 package io.leasefs.chunkserver.store.file;
 
-import io.leasefs.protocol.Packets;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.store.ReplicaHeader;
 import io.leasefs.chunkserver.store.StoredReplica;
@@ -8,6 +7,7 @@ import io.leasefs.chunkserver.store.file.ReplicaFileName.Kind;
 import io.leasefs.chunkserver.store.journal.Journal;
 import io.leasefs.chunkserver.store.journal.JournalSet.LoadedJournal;
 import io.leasefs.chunkserver.store.journal.ReplayedReplica;
+import io.leasefs.protocol.Packets;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;

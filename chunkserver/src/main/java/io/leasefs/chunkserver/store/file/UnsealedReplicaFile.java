@@ -109,7 +109,7 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
     void attachRecords(@Nullable Journal journal, ReplayedReplica replayed) {
         areAppendsStopped = true;
         isTailLost = name.journalId() != ReplicaFileName.NO_JOURNAL
-                && (journal == null || (journal.hasLostRecords() && !replayed.hasLastAppend()));
+                && (journal == null || journal.mayHaveLostEnd(serialNumber, replayed.getExtents()));
         provenBytes = replayed.getSyncedBytes();
         backlog = journal == null ? null : new Backlog(store, this, journal, replayed);
     }

@@ -49,7 +49,7 @@ public final class Journal {
     private final JournalDescriptor descriptor;
     private final RingFile ring;
     private final JournalWriter writer;
-    private final boolean hasLostRecords;
+    private final LostRecords lostRecords;
     private final Set<Client> clients = new LinkedHashSet<>();
     private @Nullable IOException failure;
     private boolean isCheckingPath;
@@ -62,13 +62,13 @@ public final class Journal {
             JournalDescriptor descriptor,
             RingFile ring,
             long endAddress,
-            boolean hasLostRecords,
+            LostRecords lostRecords,
             JournalSet owner) {
         this.loop = loop;
         this.device = device;
         this.descriptor = descriptor;
         this.ring = ring;
-        this.hasLostRecords = hasLostRecords;
+        this.lostRecords = lostRecords;
         this.writer = new JournalWriter(loop, device, ring, descriptor, endAddress, new JournalWriter.Listener() {
             @Override
             public void onUsedBytesChange() {
@@ -80,7 +80,7 @@ public final class Journal {
                 owner.handleWriteFailure(Journal.this, cause);
             }
         });
-        if (hasLostRecords) {
+        if (hasLostRecords()) {
             failure = new IOException("journal " + getName() + " has lost records");
             writer.stopWriting(failure);
         }
@@ -109,9 +109,14 @@ public final class Journal {
         return writer.getEndAddress();
     }
 
-    /** Returns whether the replay missed records, so that each replica of this journal may lack acknowledged packets. */
+    /** Returns whether the replay missed records, so that replicas of this journal may lack acknowledged packets. */
     public boolean hasLostRecords() {
-        return hasLostRecords;
+        return !lostRecords.isEmpty();
+    }
+
+    /** Returns whether the lost records may include the last append or a fence of a replica with {@code extents}. */
+    public boolean mayHaveLostEnd(long serialNumber, List<JournalExtent> extents) {
+        return lostRecords.mayHideEnd(serialNumber, extents);
     }
 
     /** Returns whether the journal takes no more records. It may still be readable. */
@@ -259,7 +264,7 @@ public final class Journal {
 
     /** Returns what the data disk should store now. A journal with lost records stays as it is, so that each replay detects the loss. */
     JournalDescriptor describeJournal() {
-        if (hasLostRecords) {
+        if (hasLostRecords()) {
             return descriptor;
         }
         long trimAddress = writer.getEndAddress();
@@ -316,7 +321,7 @@ public final class Journal {
                         if (replay.hasReadError) {
                             throw new IOException("journal " + getName() + " has unreadable blocks");
                         }
-                        if (replay.hasLostRecords && !hasLostRecords) {
+                        if (!replay.lostRecords.isEmpty() && !hasLostRecords()) {
                             return false;
                         }
                         ring.exchangeHandles(otherRing);

@@ -37,13 +37,7 @@ final class JournalReplay {
     final RingFile ring;
     final Map<Long, ReplayedReplica> replicas = new LinkedHashMap<>();
     long endAddress;
-    boolean hasLostRecords;
-
-    /** The end of the last gap between valid batches. */
-    private long gapEndAddress;
-
-    /** Whether records may be lost elsewhere than in such a gap. */
-    private boolean hasOtherLoss;
+    final LostRecords lostRecords = new LostRecords();
 
     /** Whether unreadable blocks may hide a batch, so that a later replay may find more. */
     boolean hasReadError;
@@ -87,7 +81,7 @@ final class JournalReplay {
                 continue;
             }
             if (table.address() > endAddress) {
-                gapEndAddress = table.address();
+                lostRecords.addGap(endAddress, table.address(), table.batch());
                 hasReadError |= isEndUnreadable;
             }
             isEndUnreadable = false;
@@ -96,12 +90,8 @@ final class JournalReplay {
             address = endAddress;
         }
         hasReadError |= isEndUnreadable || readErrorCount >= MAX_READ_ERROR_COUNT;
-        hasOtherLoss |= endAddress < descriptor.getSyncedAddress() || hasReadError;
-        hasLostRecords = hasOtherLoss || gapEndAddress > 0;
-        for (ReplayedReplica replica : replicas.values()) {
-            replica.hasLastAppend = !hasOtherLoss
-                    && !replica.extents.isEmpty()
-                    && replica.extents.getLast().batchAddress() >= gapEndAddress;
+        if (endAddress < descriptor.getSyncedAddress() || hasReadError) {
+            lostRecords.addLostEnd();
         }
     }
 
@@ -131,7 +121,9 @@ final class JournalReplay {
             return table;
         }
         // A later pass has overwritten the trim address, so the data disk was rolled back.
-        hasOtherLoss |= statedAddress > blockAddress;
+        if (statedAddress > blockAddress) {
+            lostRecords.addLostEnd();
+        }
         return null;
     }
 
@@ -160,7 +152,7 @@ final class JournalReplay {
                 long position = record.getAppend().getPosition();
                 if (!replica.extents.isEmpty()
                         && position < replica.extents.getLast().getEndPosition()) {
-                    hasOtherLoss = true;
+                    lostRecords.addLostEnd();
                     return;
                 }
                 replica.extents.add(
@@ -168,7 +160,7 @@ final class JournalReplay {
                 replica.syncedBytes = position;
             }
             case IS_RELEASED -> replica.isReleased = true;
-            case CHANGE_NOT_SET -> hasOtherLoss = true;
+            case CHANGE_NOT_SET -> lostRecords.addLostEnd();
         }
     }
 

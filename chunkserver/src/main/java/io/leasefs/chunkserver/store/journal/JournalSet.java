@@ -286,12 +286,12 @@ public final class JournalSet {
                         device.writeExecutor(), loop, () -> JournalReplay.replayJournal(device.disk(), descriptor))
                 .thenAccept(replay -> {
                     var journal = new Journal(
-                            loop, device, descriptor, replay.ring, replay.endAddress, replay.hasLostRecords, this);
+                            loop, device, descriptor, replay.ring, replay.endAddress, replay.lostRecords, this);
                     journals.add(journal);
                     loadedJournals.add(new LoadedJournal(journal, replay.replicas));
-                    if (replay.hasLostRecords) {
+                    if (journal.hasLostRecords()) {
                         LOG.error(
-                                "Journal {} is damaged or rolled back. Its replicas count as damaged",
+                                "Journal {} is damaged or rolled back. The replicas that it may have shortened count as damaged",
                                 journal.getName());
                         hasLostRecords = true;
                     }
@@ -424,7 +424,7 @@ public final class JournalSet {
                 .whenComplete((_, _) -> createdJournal = null)
                 .thenApply(ring -> {
                     hasUsedDirectory |= isExternal;
-                    journals.add(new Journal(loop, device, descriptor, ring, 0, false, this));
+                    journals.add(new Journal(loop, device, descriptor, ring, 0, new LostRecords(), this));
                     return journals.getLast();
                 });
     }

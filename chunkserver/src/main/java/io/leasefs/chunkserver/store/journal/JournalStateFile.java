@@ -1,6 +1,5 @@
 package io.leasefs.chunkserver.store.journal;
 
-import java.nio.file.NotDirectoryException;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.leasefs.chunkserver.wire.JournalDescriptor;
 import io.leasefs.chunkserver.wire.JournalState;
@@ -11,6 +10,7 @@ import io.leasefs.protocol.disk.DiskFullException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 

@@ -54,7 +54,10 @@ final class JournalWriter {
     private final Deque<Request> controlRequests = new ArrayDeque<>();
     private long trimAddress;
     private long endAddress;
-    private boolean hasSyncedBatch;
+
+    /** The fields of the next table that describe the last batch which this process has synced. */
+    private JournalBatch previousDescription = JournalBatch.getDefaultInstance();
+
     private boolean hasDueControlRequest;
     private boolean isReleaseTimerRunning;
     private boolean isBusy;
@@ -270,7 +273,7 @@ final class JournalWriter {
         long startNanos = loop.getNanoTime();
         pacer.recordBatchStart(startNanos);
         long address = endAddress;
-        JournalBatch.Builder table = JournalBatch.newBuilder().setIsPreviousSynced(hasSyncedBatch);
+        JournalBatch.Builder table = previousDescription.toBuilder();
         requests.forEach(request -> table.addRecords(request.record));
         ByteBuffer encodedTable = JournalFormat.encodeTable(salt, address, table.build());
         long payloadAddress = address + encodedTable.limit();
@@ -287,6 +290,11 @@ final class JournalWriter {
                 _ -> {
                     lastBatchNanos = loop.getNanoTime() - startNanos;
                     endAddress = address + batchBytes;
+                    previousDescription = JournalBatch.newBuilder()
+                            .setIsPreviousSynced(true)
+                            .setPreviousAddress(address)
+                            .setPreviousFilter(LostRecords.encodeFilter(table.build()))
+                            .build();
                     // A pause after a full batch would limit the rate of the journal itself.
                     if (!isExternal && batchBytes < Journal.MAX_BATCH_BYTES / 2) {
                         pacer.recordLocalBatchEnd(loop.getNanoTime(), (double) (endAddress - trimAddress) / sizeBytes);
@@ -297,7 +305,6 @@ final class JournalWriter {
     }
 
     private void completeBatch(List<Request> requests, long batchAddress, long payloadAddress) {
-        hasSyncedBatch = true;
         failedBatchCount = 0;
         long address = payloadAddress;
         for (Request request : requests) {

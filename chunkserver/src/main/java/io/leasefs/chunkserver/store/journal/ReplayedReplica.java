@@ -15,7 +15,6 @@ public final class ReplayedReplica {
     long headerAddress = Journal.NO_ADDRESS;
     long syncedBytes;
     boolean isReleased;
-    boolean hasLastAppend;
 
     /** Returns the extents in ascending order. The replica's file had all earlier bytes when their records were trimmed. */
     public List<JournalExtent> getExtents() {
@@ -35,11 +34,6 @@ public final class ReplayedReplica {
     /** Returns the position below which later records prove that the bytes were synced. */
     public long getSyncedBytes() {
         return syncedBytes;
-    }
-
-    /** Returns whether an append follows all records that the journal has lost, so that these held no later append and no fence. */
-    public boolean hasLastAppend() {
-        return hasLastAppend;
     }
 
     public boolean isReleased() {

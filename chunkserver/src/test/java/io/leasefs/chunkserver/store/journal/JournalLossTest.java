@@ -270,6 +270,37 @@ final class JournalLossTest {
         }
     }
 
+    /** A reserved replica has no append that could prove its end. Only the next batch tells what a lost one held. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void oneLostBatchShortensOnlyItsOwnReplicas(int lostBatchCount) throws IOException {
+        journal.createReplica(0);
+        journal.appendFlush(journal.createReplica(1), FLUSH_BYTES);
+        UnsealedReplica replica = journal.createReplica(2);
+        journal.appendFlush(replica, FLUSH_BYTES);
+        journal.appendFlush(replica, FLUSH_BYTES);
+        journal.createReplica(3);
+        try (DiskFile file = journal.journalDisk.mountDisk().openFile(journal.getJournalPath())) {
+            file.appendDurably(
+                    (6L - lostBatchCount) * Disk.BLOCK_BYTES, ByteBuffer.allocate(lostBatchCount * Disk.BLOCK_BYTES));
+        }
+
+        for (int startCount = 0; startCount < 2; startCount++) {
+            Map<Integer, StoredReplica> replicas = journal.restartStore();
+
+            assertTailIsLost(replicas.get(2));
+            for (int chunkIndex = 0; chunkIndex < 2; chunkIndex++) {
+                if (lostBatchCount == 1) {
+                    assertThat(((UnsealedReplica) replicas.get(chunkIndex)).getDamage())
+                            .isNull();
+                } else {
+                    assertTailIsLost(replicas.get(chunkIndex));
+                }
+            }
+            fixture.scheduler.runFor(Duration.ofMinutes(3));
+        }
+    }
+
     @Test
     void neverSealsPacketsThatTheJournalHasDamaged() {
         UnsealedReplica replica = writeThreeFlushes();
