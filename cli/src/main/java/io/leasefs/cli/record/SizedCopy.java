@@ -95,11 +95,11 @@ final class SizedCopy {
         }
     }
 
-    /** Reads into {@code buffer}, and returns false if the input has ended, was closed or has failed. */
+    /** Reads at least one byte into {@code buffer}, and returns false if the input has ended, was closed or has failed. */
     private boolean readInput() {
         try {
-            hasInputEnded =
-                    input.read(buffer.clear().limit((int) Math.min(BUFFER_BYTES, flushBytes - unflushedBytes))) < 0;
+            buffer.clear().limit((int) Math.min(BUFFER_BYTES, flushBytes - unflushedBytes));
+            hasInputEnded = StandardInput.readBlocking(input, buffer) < 0;
             buffer.flip();
             return !hasInputEnded;
         } catch (ClosedChannelException error) {

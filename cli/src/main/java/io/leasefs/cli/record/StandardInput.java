@@ -17,6 +17,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.channels.ReadableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -42,6 +43,7 @@ final class StandardInput implements InputSource {
     private static final int S_IFREG = 0x8000;
     private static final int S_IFSOCK = 0xC000;
     private static final int NO_TIMEOUT = -1;
+    private static final int CLOSE_CHECK_INTERVAL_MILLIS = 100;
     private static final Path STDIN_LINK = Path.of("/proc/self/fd/0");
 
     private static final MethodHandle POLL =
@@ -89,6 +91,16 @@ final class StandardInput implements InputSource {
     /** Closing a channel ends a blocked read without dropping bytes, which System.in cannot do. */
     static FileChannel openChannel() {
         return new FileInputStream(FileDescriptor.in).getChannel();
+    }
+
+    /** Reads from a channel of {@link #openChannel}, and waits for a byte or the end also if stdin has the flag {@code O_NONBLOCK}. */
+    static int readBlocking(ReadableByteChannel channel, ByteBuffer target) throws IOException {
+        int byteCount = channel.read(target);
+        while (byteCount == 0) {
+            pollEvents(CLOSE_CHECK_INTERVAL_MILLIS);
+            byteCount = channel.read(target);
+        }
+        return byteCount;
     }
 
     @Override

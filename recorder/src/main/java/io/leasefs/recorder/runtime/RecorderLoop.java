@@ -4,6 +4,7 @@ import io.leasefs.protocol.runtime.EventLoop;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -94,10 +95,14 @@ public final class RecorderLoop {
 
     /** Runs {@code task} on the loop, and then a step. Any thread may call it. */
     public void submitTask(Runnable task) {
-        loop.execute(() -> {
-            task.run();
-            step.run();
-        });
+        try {
+            loop.execute(() -> {
+                task.run();
+                step.run();
+            });
+        } catch (RejectedExecutionException _) {
+            // The loop closes after the recording has ended, and the input can become readable later.
+        }
     }
 
     /** Passes the outcome of {@code future} to {@code handler} on the loop, and then runs a step. */

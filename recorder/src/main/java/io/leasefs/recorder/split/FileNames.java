@@ -2,6 +2,8 @@ package io.leasefs.recorder.split;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Utf8;
+import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.NumberedNames;
 import io.leasefs.protocol.config.Units;
 import java.time.Duration;
@@ -61,7 +63,7 @@ public record FileNames(String pattern, long segmentMillis, long phaseMillis) {
                 LongStream.range(0, 4)
                         .map(index -> index * names.segmentMillis)
                         .noneMatch(period ->
-                                names.formatPath(period, 0).equals(names.formatPath(period + names.segmentMillis, 0))),
+                                names.formatPath(period).equals(names.formatPath(period + names.segmentMillis))),
                 "%s gives the same name to files that are %s apart; add %s, %s or %s",
                 pattern,
                 Units.formatDuration(segmentTime),
@@ -90,10 +92,29 @@ public record FileNames(String pattern, long segmentMillis, long phaseMillis) {
         return isSeries() ? timeMillis - Math.floorMod(timeMillis - phaseMillis, segmentMillis) : 0;
     }
 
-    /** The later files of a period have their {@code index} before the extension, so that names sort in order. */
-    public String formatPath(long periodMillis, int index) {
-        String path = isSeries() ? expandPattern(Instant.ofEpochMilli(periodMillis)) : pattern;
-        return NumberedNames.splitPath(path, "").formatName(index);
+    /** Returns the path of a period's first recording. */
+    public String formatPath(long periodMillis) {
+        return isSeries() ? expandPattern(Instant.ofEpochMilli(periodMillis)) : pattern;
+    }
+
+    /**
+     * The later files of a period have their {@code index} before the extension, so that names sort in order. A name that has no room for
+     * that index and {@code suffix} loses characters before its extension.
+     */
+    public String formatPath(long periodMillis, int index, String suffix) {
+        var path = new StringBuilder(formatPath(periodMillis));
+        int nameIndex = path.lastIndexOf("/") + 1;
+        while (true) {
+            String result = NumberedNames.splitPath(path.toString(), suffix).formatName(index);
+            if ((Utf8.encodedLength(result) <= FilePath.MAX_PATH_BYTES
+                            && Utf8.encodedLength(result.substring(nameIndex)) <= FilePath.MAX_NAME_BYTES)
+                    || path.codePointCount(nameIndex, path.length()) == 1) {
+                return result;
+            }
+            int dotIndex = path.lastIndexOf(".");
+            int endIndex = dotIndex > path.offsetByCodePoints(nameIndex, 1) ? dotIndex : path.length();
+            path.delete(path.offsetByCodePoints(endIndex, -1), endIndex);
+        }
     }
 
     private Optional<String> findExtension() {

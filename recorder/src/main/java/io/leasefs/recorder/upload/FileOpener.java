@@ -35,7 +35,7 @@ final class FileOpener {
      * but its name would sort before those of earlier input.
      */
     CompletableFuture<Integer> findNextIndex(long periodMillis) {
-        return feeds.findNextNameIndex(names.formatPath(periodMillis, 0), suffix);
+        return feeds.findNextNameIndex(names.formatPath(periodMillis), suffix);
     }
 
     CompletableFuture<IndexedFile> createFile(long periodMillis, int minIndex) {
@@ -44,7 +44,7 @@ final class FileOpener {
     }
 
     private CompletableFuture<IndexedFile> createUnusedFile(long periodMillis, int index) {
-        String path = names.formatPath(periodMillis, index) + suffix;
+        String path = names.formatPath(periodMillis, index, suffix);
         return creator.apply(path)
                 .thenApply(writer -> {
                     // The result is ignored: if the reservation fails, the first flush fails too and reports the error.

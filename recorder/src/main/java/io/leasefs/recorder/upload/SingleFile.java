@@ -111,11 +111,16 @@ public final class SingleFile implements Destination {
 
     @Override
     public CompletableFuture<OpenFile> openFile(PlannedFile file) {
-        if (file.isUnparsed() || mode == OpenMode.NONE) {
-            return unparsedOpener.createFile(0, 0).thenApply(FileOpener.IndexedFile::file);
+        if (!file.isUnparsed() && mode != OpenMode.NONE) {
+            isWriterUsed = true;
+            return getRecording();
         }
-        isWriterUsed = true;
-        return writer.thenApply(opened -> new OpenFile(path, opened));
+        CompletableFuture<OpenFile> unparsedFile =
+                unparsedOpener.createFile(0, 0).thenApply(FileOpener.IndexedFile::file);
+        // A token can cover only the recording, and no spool would keep these bytes.
+        return mode == OpenMode.NONE
+                ? unparsedFile
+                : retryAfterError(unparsedFile, ErrorCode.PERMISSION_DENIED, this::getRecording);
     }
 
     /** The recording stays open until {@link #closeFiles}, because only its writer can raise an alert. */
@@ -149,6 +154,10 @@ public final class SingleFile implements Destination {
         return callFeed(isTruncated ? FeedMembership::markInterrupted : FeedMembership::markSourceEnded);
     }
 
+    private CompletableFuture<OpenFile> getRecording() {
+        return writer.thenApply(opened -> new OpenFile(path, opened));
+    }
+
     private CompletableFuture<?> callFeed(Function<FeedMembership, CompletableFuture<?>> call) {
         return isLive && membership.isDone()
                 ? call.apply(membership.resultNow())
@@ -178,8 +187,8 @@ public final class SingleFile implements Destination {
                 () -> client.recoverLease(path).thenCompose(_ -> client.appendFile(path)));
     }
 
-    private static CompletableFuture<AsyncWriter> retryAfterError(
-            CompletableFuture<AsyncWriter> attempt, ErrorCode code, Supplier<CompletableFuture<AsyncWriter>> retry) {
+    private static <T> CompletableFuture<T> retryAfterError(
+            CompletableFuture<T> attempt, ErrorCode code, Supplier<CompletableFuture<T>> retry) {
         return attempt.exceptionallyCompose(error ->
                 Failures.unwrapError(error).getCode() == code ? retry.get() : CompletableFuture.failedFuture(error));
     }

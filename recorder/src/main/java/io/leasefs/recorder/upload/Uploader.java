@@ -236,7 +236,7 @@ public final class Uploader {
     }
 
     private void writeHeader() {
-        if (getOpenFile().writer().getPosition() > 0) {
+        if (getOpenFile().writer().getPosition() > 0 && !getFirstFile().isUnparsed()) {
             splitter.getMonitor().recordAppend();
         }
         loop.reportNotice(Notice.Kind.FILE_STARTED, "recording " + getOpenFile().path());

@@ -4,12 +4,19 @@ import static io.leasefs.testkit.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.cli.cluster.LocalNode;
+import io.leasefs.testkit.Clips;
 import io.leasefs.testkit.SeededContent;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class RecordCommandTest {
     private static final SeededContent CONTENT = new SeededContent(1);
@@ -94,6 +101,47 @@ class RecordCommandTest {
         assertThat(recorder.getErrorText()).contains("termination signal", "/terminated");
         assertThat(cluster.client().getStatus("/terminated").isOpen()).isFalse();
         assertThat(cluster.verifyFile("/terminated", CONTENT)).isEqualTo(1_234_567);
+    }
+
+    @Test
+    void sigtermKeepsCutFrameInTheOnlyFileThatTokenCovers(@TempDir Path directory) throws Exception {
+        String token = commands.runCommand("admin", "token", "create", "one", "--allow=record", "--prefix=/one.mkv")
+                .assertSuccess()
+                .getText();
+        Path config = Files.writeString(
+                directory.resolve("client.properties"),
+                Files.readString(cluster.nodes().getClientConfigFile()).replaceAll("(?m)^token.*", "token=" + token));
+        byte[] clip = Clips.encodeClip(3, Clips.H264_AND_AAC + Clips.MATROSKA);
+        byte[] input = Arrays.copyOf(clip, clip.length / 2);
+        RunningCommand recorder = commands.startCommand("record", "--config=" + config, "/one.mkv");
+        recorder.writeInput(input);
+        waitUntil("stdin is read", () -> recorder.countUnreadInputBytes() == 0);
+
+        recorder.sendSignal("TERM");
+
+        recorder.waitForExit().assertSuccess();
+        assertThat(commands.runCommand("cat", "/one.mkv").stdout().toByteArray())
+                .isEqualTo(input);
+    }
+
+    /** dd sets the flag on the pipe that the standby inherits. A read then returns no bytes at once. */
+    @Test
+    void standbyWithEmptyNonBlockingInputFencesNobody() throws Exception {
+        RunningCommand recorder = commands.startCommand("record", "/guarded", "--flush-bytes=10");
+        recorder.writeInput(CONTENT.generateBytes(0, 10));
+        recorder.waitForAcknowledgement(10);
+        ProcessBuilder builder = commands.createProcessBuilder("record", "/guarded", "--flush-bytes=10", "--take-over");
+        builder.command().addAll(0, List.of("sh", "-c", "dd iflag=nonblock count=0 status=none; exec \"$@\"", "sh"));
+        Process process = commands.startProcess(builder);
+        var standby = new RunningCommand(process);
+        assertThat(process.waitFor(Duration.ofSeconds(4))).isFalse();
+
+        standby.closeInput();
+
+        assertThat(standby.waitForExit().assertSuccess().stderr()).contains("no recorder was fenced");
+        recorder.writeInput(CONTENT.generateBytes(10, 10));
+        recorder.closeInput();
+        recorder.waitForExit().assertSuccess();
     }
 
     @Test
