@@ -30,6 +30,9 @@ public final class TreeLister {
     /** The sum of the lengths of a tree's files. */
     public record TreeBytes(long byteCount, boolean isLowerBound) {}
 
+    /** A page whose {@code marker} is the listed directory itself, with a slash after its path, if S3 has stored its key. */
+    public record KeyPage(ListingPage listing, @Nullable FileStatus marker) {}
+
     public TreeLister(LeaseFsClient client) {
         reader = client.getAsyncClient().getStatusReader();
     }
@@ -49,8 +52,7 @@ public final class TreeLister {
     }
 
     /** Like {@link InodeClient#listLoggedPageInUtf8Order}. A nested page may exceed {@code maxEntryCount}. */
-    public ListingPage listLoggedPageInUtf8Order(String path, String startAfterName, int maxEntryCount)
-            throws IOException {
+    public KeyPage listLoggedPageInUtf8Order(String path, String startAfterName, int maxEntryCount) throws IOException {
         ListDirectory.Builder request = createRequest(path, startAfterName, maxEntryCount)
                 .setIsUtf8Order(true)
                 .setNestsSubdirectories(true);
@@ -58,7 +60,9 @@ public final class TreeLister {
         if (page == null) {
             page = BlockingCalls.waitForResult(reader.fetchPage(request));
         }
-        return StatusReader.createLoggedPage(request.getPath(), addNestedPages(request, page));
+        return new KeyPage(
+                StatusReader.createLoggedPage(request.getPath(), addNestedPages(request, page)),
+                page.hasMarker() ? FileStatus.fromInode(request.getPath() + "/", page.getMarker(), false) : null);
     }
 
     /** Takes the leader's sum for each tree without an open file, and lists only the directories above open files. */

@@ -15,6 +15,7 @@ import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.DeletionCause;
 import io.leasefs.protocol.wire.TrashEntryStatus;
 import java.net.http.HttpRequest;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -190,6 +191,50 @@ class S3WriteTest extends S3TestCase {
         assertOutcome("NoSuchUpload", "POST", upload, formatParts(2, replacedTag, 10, lastTag));
         assertOutcome("NoSuchUpload", "PUT", upload + "&partNumber=1", "late");
         assertThat(sendRequest("GET", "?uploads", "").getElement("Key")).isEmpty();
+    }
+
+    @Test
+    void retryOfCompletionSucceedsAfterItsObjectHasGone() throws Exception {
+        String uploadId = sendRequest("POST", "/a?uploads", "").getElement("UploadId");
+        String upload = "/a?uploadId=" + uploadId;
+        String tag = sendRequest("PUT", upload + "&partNumber=1", "part").getHeader("ETag");
+        Reply completion = sendRequest("POST", upload, formatParts(1, tag));
+
+        gateway.client.renamePath(bucket + "/a", bucket + "/b", false);
+        assertThat(sendRequest("POST", upload, formatParts(1, tag)).text()).isEqualTo(completion.text());
+        assertOutcome("ok", "PUT", "/a", "later");
+        assertThat(sendRequest("POST", upload, formatParts(1, tag)).text()).isEqualTo(completion.text());
+
+        assertThat(readText("/a")).isEqualTo("later");
+        assertOutcome("NoSuchUpload", "POST", upload, formatParts(2, tag));
+        assertOutcome("NoSuchUpload", "POST", "/c?uploadId=" + uploadId, formatParts(1, tag));
+        assertOutcome("NoSuchUpload", "GET", upload, "");
+    }
+
+    /** Clients delete a tree by deleting each key of its listing. */
+    @Test
+    void listsTheDirectoriesThatWerePutAsKeys() throws Exception {
+        List<String> keys = List.of("a.ts", "a/", "a/b/", "a/b/c/x", "a/d/e/", "f/x");
+        for (String key : keys) {
+            assertOutcome("ok", "PUT", "/" + key, "");
+        }
+
+        var listedKeys = new ArrayList<String>();
+        for (String key = sendRequest("GET", "?max-keys=1", "").getElement("Key");
+                !key.isEmpty() && listedKeys.size() <= keys.size();
+                key = sendRequest("GET", "?marker=" + S3Names.encodeComponent(key) + "&max-keys=1", "")
+                        .getElement("Key")) {
+            listedKeys.add(key);
+        }
+
+        assertThat(listedKeys).isEqualTo(keys);
+        assertThat(sendRequest("GET", "", "").text().split("<Contents>", -1)).hasSize(keys.size() + 1);
+        assertOutcome("ok", "DELETE", "/a/", "");
+        assertThat(sendRequest("GET", "?prefix=a%2F", "").getElement("Key")).isEqualTo("a/b/");
+        for (String key : keys) {
+            assertOutcome("ok", "DELETE", "/" + key, "");
+        }
+        assertThat(gateway.client.listDirectory(bucket)).isEmpty();
     }
 
     @Test

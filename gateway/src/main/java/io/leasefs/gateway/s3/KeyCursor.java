@@ -8,6 +8,7 @@ import io.leasefs.client.InodeClient;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.ListingPage;
 import io.leasefs.client.TreeLister;
+import io.leasefs.client.TreeLister.KeyPage;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.Utf8Order;
 import io.leasefs.protocol.error.LeaseFsException;
@@ -32,7 +33,7 @@ final class KeyCursor {
     private final int pageSize;
     private final ArrayDeque<Level> levels = new ArrayDeque<>();
 
-    /** @param file null for a directory, whose key ends with a slash. The length of an open file is its logged one */
+    /** @param file null for a directory, whose key ends with a slash, unless the entry is that directory's stored key. The length of an open file is its logged one */
     record Entry(String key, @Nullable FileStatus file) {}
 
     KeyCursor(
@@ -50,7 +51,7 @@ final class KeyCursor {
         }
     }
 
-    /** Returns null after the last key. A recursive cursor returns only files. */
+    /** Returns null after the last key. A recursive cursor returns only files, and the stored keys of directories. */
     @Nullable
     Entry readEntry() throws IOException {
         while (!levels.isEmpty()) {
@@ -69,12 +70,14 @@ final class KeyCursor {
     }
 
     /** Returns null if the path does not exist or is not valid. */
-    private @Nullable ListingPage findPage(String key, String startAfterName, int maxEntryCount) throws IOException {
+    private @Nullable KeyPage findPage(String key, String startAfterName, int maxEntryCount) throws IOException {
         try {
             return isRecursive && maxEntryCount > 1
                     ? treeLister.listLoggedPageInUtf8Order(bucketPath + key, startAfterName, maxEntryCount)
-                    : new InodeClient(client)
-                            .listLoggedPageInUtf8Order(bucketPath + key, startAfterName, maxEntryCount);
+                    : new KeyPage(
+                            new InodeClient(client)
+                                    .listLoggedPageInUtf8Order(bucketPath + key, startAfterName, maxEntryCount),
+                            null);
         } catch (LeaseFsException error) {
             if (error.getCode() == ErrorCode.NOT_FOUND || error.getCode() == ErrorCode.INVALID_ARGUMENT) {
                 return null;
@@ -115,11 +118,15 @@ final class KeyCursor {
             // Every unread name, and so its key, follows lastName.
             while (hasMorePages
                     && (entries.isEmpty() || compareStrings(entries.element().key(), directoryKey + lastName) > 0)) {
-                ListingPage page = findPage(directoryKey, lastName, pageSize);
-                if (page == null || !page.isDirectory()) {
+                KeyPage keyPage = findPage(directoryKey, lastName, pageSize);
+                if (keyPage == null || !keyPage.listing().isDirectory()) {
                     hasMorePages = false;
                     break;
                 }
+                if (keyPage.marker() != null && lastName.isEmpty()) {
+                    addEntry(directoryKey, keyPage.marker());
+                }
+                ListingPage page = keyPage.listing();
                 for (FileStatus status : page.entries()) {
                     lastName = status.getName();
                     addEntry(directoryKey + lastName, status.isDirectory() ? null : status);
@@ -130,9 +137,13 @@ final class KeyCursor {
         }
 
         private void addPath(String key) throws IOException {
-            ListingPage page = key.startsWith(prefix) ? findPage(key, "", 1) : null;
+            KeyPage page = key.startsWith(prefix) ? findPage(key, "", 1) : null;
             if (page != null) {
-                addEntry(key, page.isDirectory() ? null : page.entries().getFirst());
+                addEntry(
+                        key,
+                        page.listing().isDirectory()
+                                ? null
+                                : page.listing().entries().getFirst());
             }
         }
 

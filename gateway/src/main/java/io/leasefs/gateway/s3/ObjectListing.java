@@ -76,12 +76,14 @@ record ObjectListing(
         } else if (isTruncated) {
             xml.addKey("NextMarker", encodeKey(getKey(entries.getLast())));
         }
-        entries.stream().filter(entry -> !entry.isDirectory()).forEach(file -> addObject(xml, getKey(file), file));
+        entries.stream()
+                .filter(entry -> !entry.isDirectory() || delimiter.isEmpty())
+                .forEach(file -> addObject(xml, getKey(file), file));
         if (marker != null) {
             addObject(xml, prefix, marker);
         }
         for (FileStatus entry : entries) {
-            if (entry.isDirectory()) {
+            if (entry.isDirectory() && !delimiter.isEmpty()) {
                 xml.openElement("CommonPrefixes")
                         .addKey("Prefix", encodeKey(getKey(entry)))
                         .closeElement();

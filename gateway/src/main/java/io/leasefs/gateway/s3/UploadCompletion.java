@@ -10,7 +10,9 @@ import io.leasefs.http.HttpExchange;
 import io.leasefs.http.HttpStatusException;
 import io.leasefs.protocol.S3Names;
 import io.leasefs.protocol.error.NotFoundException;
+import io.leasefs.protocol.wire.CompletedUpload;
 import io.leasefs.protocol.wire.InodeStatus;
+import io.leasefs.protocol.wire.ListParts;
 import io.leasefs.protocol.wire.ObjectAttributes;
 import io.leasefs.protocol.wire.ObjectChecksum;
 import io.leasefs.protocol.wire.PartPage;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.eclipse.jetty.http.HttpStatus;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves CompleteMultipartUpload: it copies the parts into a new file, whose close publishes the object and removes the upload in
@@ -68,23 +71,50 @@ final class UploadCompletion {
                 request, onTransferStart -> completion.describeObject(completion.completeOnce(onTransferStart)));
     }
 
-    /** A retry succeeds if an earlier attempt has made the present object, because that attempt's response may have been lost. */
+    /** A retry succeeds if an earlier attempt has made the object, because that attempt's response may have been lost. */
     private ObjectWriter.StoredObject completeOnce(Runnable onTransferStart) throws IOException {
         try {
             return copyParts(onTransferStart);
         } catch (NotFoundException | HttpStatusException error) {
-            InodeStatus status;
-            try {
-                status = request.getObjectClient().getStatus(request.getFilePath());
-            } catch (NotFoundException _) {
+            ObjectWriter.StoredObject object = findCompletedObject();
+            if (object == null) {
                 throw error;
             }
-            if (status.getObjectAttributes().getCompletionHash() != completionHash) {
-                throw error;
-            }
-            return new ObjectWriter.StoredObject(
-                    new FileVersion(status.getInodeId(), status.getEpoch(), status.getLength()).formatEntityTag(""),
-                    status.getObjectAttributes().getChecksum());
+            return object;
+        }
+    }
+
+    /** The leader keeps only the last completions. The object of an older one is found while it has its key. */
+    private ObjectWriter.@Nullable StoredObject findCompletedObject() throws IOException {
+        try {
+            PartPage page = request.getObjectClient()
+                    .listParts(ListParts.newBuilder()
+                            .setPath(request.getFilePath())
+                            .setUploadId(uploadId)
+                            .setCompletionHash(completionHash));
+            CompletedUpload completion = page.getCompletion();
+            return page.hasCompletion()
+                    ? new ObjectWriter.StoredObject(
+                            new FileVersion(completion.getFileId(), completion.getEpoch(), completion.getLength())
+                                    .formatEntityTag(""),
+                            completion.getChecksum())
+                    : null;
+        } catch (NotFoundException _) {
+            return findObjectAtKey();
+        }
+    }
+
+    private ObjectWriter.@Nullable StoredObject findObjectAtKey() throws IOException {
+        try {
+            InodeStatus status = request.getObjectClient().getStatus(request.getFilePath());
+            return status.getObjectAttributes().getCompletionHash() == completionHash
+                    ? new ObjectWriter.StoredObject(
+                            new FileVersion(status.getInodeId(), status.getEpoch(), status.getLength())
+                                    .formatEntityTag(""),
+                            status.getObjectAttributes().getChecksum())
+                    : null;
+        } catch (NotFoundException _) {
+            return null;
         }
     }
 

@@ -85,6 +85,7 @@ public record DirectoryInode(
         return withAttributes(attributes.toBuilder()
                 .setIsImplicit(isImplicit)
                 .clearIsExplicit()
+                .clearIsMarker()
                 .build());
     }
 

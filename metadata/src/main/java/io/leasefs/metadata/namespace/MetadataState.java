@@ -92,6 +92,7 @@ public final class MetadataState {
         tokens.setSigningSalt(header.getSigningSalt());
         holdsToLoad = header.getHoldsList();
         namespace.getChangeLog().loadRecord(header.getChangeLog());
+        header.getCompletedUploadsList().forEach(namespace.getMultipartUploads().getCompletedUploads()::addRecord);
         header.getRefusedCreationsList().forEach(namespace.getRefusedCreations()::addRecord);
         clientEditor = new ClientEditor(this, feedEditor, trashEditor, objectEditor);
     }
@@ -164,6 +165,8 @@ public final class MetadataState {
                 .setSigningSalt(tokens.getSigningSalt())
                 .addAllSalvagedRanges(salvagedRanges.encodeRanges())
                 .addAllHolds(namespace.getHolds().getHolds())
+                .addAllCompletedUploads(
+                        namespace.getMultipartUploads().getCompletedUploads().getRecords())
                 .addAllRefusedCreations(namespace.getRefusedCreations().getRecords())
                 .build();
         return new StateSnapshot(header, sessions.encodeSessions(), namespace.takeSnapshot());

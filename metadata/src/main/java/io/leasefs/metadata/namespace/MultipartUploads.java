@@ -11,6 +11,7 @@ import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.S3Names;
 import io.leasefs.protocol.Utf8Order;
 import io.leasefs.protocol.error.LeaseFsException;
+import io.leasefs.protocol.wire.CompletedUpload;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.ListMultipartUploads;
 import io.leasefs.protocol.wire.ListParts;
@@ -48,6 +49,7 @@ public final class MultipartUploads {
                     .thenComparing(PathKey.PATH_ORDER));
     private final TreeSet<ActivityKey> activityKeys =
             new TreeSet<>(Comparator.comparingLong(ActivityKey::clockMillis).thenComparingLong(ActivityKey::uploadId));
+    private final CompletedUploads completedUploads = new CompletedUploads();
     private final Namespace namespace;
 
     MultipartUploads(Namespace namespace) {
@@ -96,7 +98,12 @@ public final class MultipartUploads {
 
     /** Unless {@code ownerTokenHash} is null, that token must have started the upload. */
     public PartPage listParts(ListParts request, @Nullable ByteString ownerTokenHash) throws LeaseFsException {
-        DirectoryInode upload = resolveUpload(FilePath.parse(request.getPath()), request.getUploadId());
+        FilePath path = FilePath.parse(request.getPath());
+        CompletedUpload completion = completedUploads.findCompletion(path, request);
+        if (completion != null) {
+            return PartPage.newBuilder().setCompletion(completion).build();
+        }
+        DirectoryInode upload = resolveUpload(path, request.getUploadId());
         if (ownerTokenHash != null) {
             checkOwner(upload, ownerTokenHash);
         }
@@ -115,6 +122,10 @@ public final class MultipartUploads {
                     .setChecksum(attributes.getChecksum());
         }
         return page.setHasMore(partIds.hasNext()).build();
+    }
+
+    CompletedUploads getCompletedUploads() {
+        return completedUploads;
     }
 
     DirectoryInode resolveUpload(FilePath path, long uploadId) throws LeaseFsException {

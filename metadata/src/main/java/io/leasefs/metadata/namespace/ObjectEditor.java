@@ -138,6 +138,9 @@ public final class ObjectEditor {
         namespace.publishFile(file, publication, timeMillis);
         if (object.getUploadId() != 0) {
             removeUpload(object.getUploadId());
+            if (namespace.getLogFormatVersion() >= LogFormat.VERSION_9) {
+                uploads.getCompletedUploads().recordCompletion(path, object, file);
+            }
         }
     }
 
@@ -252,6 +255,11 @@ public final class ObjectEditor {
             createImplicitParents(path, timeMillis);
         }
         pathEditor.makeDirectory(path, true, timeMillis);
+        if (path.names().size() > 1 && namespace.getLogFormatVersion() >= LogFormat.VERSION_9) {
+            var directory = (DirectoryInode) namespace.resolvePath(path);
+            namespace.putInode(directory.withAttributes(
+                    directory.attributes().toBuilder().setIsMarker(true).build()));
+        }
     }
 
     private void deleteDirectory(FilePath path, long timeMillis) throws LeaseFsException {

@@ -140,6 +140,9 @@ final class NamespaceReader {
             }
             page.addEntries(entry);
         }
+        if (directory.attributes().getIsMarker()) {
+            page.setMarker(describeInode(directory, false));
+        }
         return page.setIsDirectory(true).setHasMore(children.hasNext()).build();
     }
 
