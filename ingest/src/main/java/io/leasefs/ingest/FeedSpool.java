@@ -14,6 +14,7 @@ import io.leasefs.recorder.FeedRecorder;
 import io.leasefs.recorder.RecorderListener;
 import io.leasefs.recorder.RecorderSettings;
 import io.leasefs.recorder.RecorderSettings.Role;
+import io.leasefs.recorder.RecorderStatus;
 import io.leasefs.recorder.runtime.Notice;
 import io.leasefs.recorder.split.FileNames;
 import io.leasefs.recorder.spool.InputSource;
@@ -38,6 +39,9 @@ final class FeedSpool {
     /** Holds an {@link IngestFeed} without its source, from which a later process derives the names of the files. */
     private static final String DESCRIPTION_NAME = "feed";
 
+    /** An upload that has waited for this long is reported. */
+    static final Duration SLOW_FLUSH = Duration.ofSeconds(5);
+
     private static final Duration FLUSH_INTERVAL = Duration.ofSeconds(1);
     private static final Duration DRAIN_RETRY_DELAY = Duration.ofSeconds(30);
     private static final Duration BACKLOG_QUERY_INTERVAL = Duration.ofSeconds(1);
@@ -57,13 +61,22 @@ final class FeedSpool {
     private final String name;
     private final EventLoop loop;
     private @Nullable SpoolStorage storage;
-    private volatile long drainBytes;
+    private volatile String directory;
+    private volatile long backlogBytes;
+    private volatile long blockedBytes;
+    private volatile long flushNanoTime;
+    private volatile boolean isDraining;
+    private volatile boolean isWaiting;
     private volatile boolean isClosed;
+    private boolean isRefused;
 
-    FeedSpool(IngestContext context, String name) {
+    /** {@code directory} is empty for the spool of an earlier process. */
+    FeedSpool(IngestContext context, String name, String directory) {
+        this.directory = directory;
         this.context = context;
         this.name = name;
         loop = context.host().createLoop();
+        flushNanoTime = loop.getNanoTime() - SLOW_FLUSH.toNanos();
     }
 
     EventLoop getLoop() {
@@ -77,7 +90,42 @@ final class FeedSpool {
 
     /** Any thread may call it. */
     long getDrainBytes() {
-        return drainBytes;
+        return isDraining ? backlogBytes : 0;
+    }
+
+    /** Any thread may call it. */
+    String getDirectory() {
+        return directory;
+    }
+
+    /** Returns the input that waits for the cluster, or the capacity if the spool is full of it. Any thread may call it. */
+    long getBlockedBytes() {
+        return blockedBytes;
+    }
+
+    /** Returns whether an upload is slow, although the cluster has not refused it. Any thread may call it. */
+    boolean isWaitingForCluster() {
+        return isWaiting;
+    }
+
+    /** Any thread may call it. */
+    boolean hasRecentFlush() {
+        return loop.getNanoTime() - flushNanoTime < SLOW_FLUSH.toNanos();
+    }
+
+    boolean isRefused() {
+        return isRefused;
+    }
+
+    void recordStatus(RecorderStatus status) {
+        boolean isSlow = status.waitMillis() > SLOW_FLUSH.toMillis();
+        backlogBytes = status.backlogBytes();
+        isWaiting = isSlow && !isRefused;
+        if (status.waitMillis() == 0) {
+            blockedBytes = 0;
+        } else {
+            blockedBytes = isSlow && status.isSpoolFull() ? context.settings().spoolBytes() : backlogBytes;
+        }
     }
 
     /** Records {@code input} as a standby, and then drains the spool. {@code endListener} gets the recorder's failure or null. */
@@ -110,7 +158,8 @@ final class FeedSpool {
                 return;
             }
             IngestFeed description = IngestFeed.parseFrom(getStorage().readFile(DESCRIPTION_NAME));
-            String directory = description.getDefinition().getDirectory();
+            isDraining = true;
+            directory = description.getDefinition().getDirectory();
             if (description.getDefinition().getSegmentMillis() <= 0) {
                 throw new IOException("its file \"%s\" is missing or damaged".formatted(DESCRIPTION_NAME));
             }
@@ -158,13 +207,15 @@ final class FeedSpool {
     }
 
     private void retryDrain(Throwable error) {
+        isWaiting = false;
+        blockedBytes = 0;
         LOG.warn("Cannot drain spool {}, and will retry: {}", name, ErrorMessages.describeError(error));
         loop.schedule(DRAIN_RETRY_DELAY.toNanos(), this::drainSpool);
     }
 
     private void trackBacklog(FeedRecorder recorder, CompletableFuture<?> result) {
         if (!result.isDone()) {
-            drainBytes = recorder.takeStatus().backlogBytes();
+            recordStatus(recorder.takeStatus());
             loop.schedule(BACKLOG_QUERY_INTERVAL.toNanos(), () -> trackBacklog(recorder, result));
         }
     }
@@ -210,7 +261,24 @@ final class FeedSpool {
                 input,
                 settings,
                 loop.getRandom().nextLong() | 1,
-                listener);
+                trackFlushes(listener));
+    }
+
+    private RecorderListener trackFlushes(RecorderListener listener) {
+        return new RecorderListener() {
+            @Override
+            public void onFlush(long fileLength) {
+                flushNanoTime = loop.getNanoTime();
+                isRefused = false;
+                listener.onFlush(fileLength);
+            }
+
+            @Override
+            public void onNotice(Notice notice) {
+                isRefused |= notice.kind() == Notice.Kind.UPLOAD_REFUSED;
+                listener.onNotice(notice);
+            }
+        };
     }
 
     /** Each feed rolls over at a second of its own, which all servers derive alike. */

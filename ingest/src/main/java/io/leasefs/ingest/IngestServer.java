@@ -16,12 +16,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,7 +61,7 @@ public final class IngestServer {
     private final PauseTolerantClock clock;
     private final Map<String, FeedWorker> workersByDirectory = new LinkedHashMap<>();
     private final Map<String, SentStatus> sentStatusesByDirectory = new HashMap<>();
-    private final List<FeedSpool> spools = new ArrayList<>();
+    private final FeedSpools spools;
     private final CompletableFuture<Boolean> stopResult = new CompletableFuture<>();
     private AssignmentVersion version = AssignmentVersion.getDefaultInstance();
     private boolean isHeartbeatPending;
@@ -76,6 +76,7 @@ public final class IngestServer {
     public IngestServer(EventLoop loop, IngestHost host, AsyncClient client, IngestSettings settings) {
         this.loop = loop;
         context = new IngestContext(host, client, settings);
+        spools = new FeedSpools(context, loop.getRandom());
         feeds = new FeedClient(client);
         lastResponseNanoTime = loop.getNanoTime();
         clock = new PauseTolerantClock(loop, TICK_NANOS);
@@ -84,10 +85,7 @@ public final class IngestServer {
     /** Any thread may call it, once. {@code spoolNames} are the spools that earlier processes have left. */
     public void startServer(List<String> spoolNames) {
         loop.execute(() -> {
-            for (String name : spoolNames) {
-                FeedSpool spool = addSpool(name);
-                spool.getLoop().execute(spool::drainSpool);
-            }
+            spoolNames.forEach(spools::drainSpool);
             runTick();
         });
     }
@@ -107,7 +105,7 @@ public final class IngestServer {
         }
         loop.schedule(TICK_NANOS, this::runTick);
         long nowNanos = clock.getNanos();
-        spools.removeIf(FeedSpool::isClosed);
+        spools.removeClosedSpools();
         List<ReceiverStatus> statuses = advanceFeeds(nowNanos);
         if (!isHeartbeatPending) {
             sendHeartbeat(statuses, nowNanos);
@@ -146,8 +144,8 @@ public final class IngestServer {
                 .setMaxFeedCount(settings.maxFeedCount())
                 .setIsStopping(isStopping)
                 .setVersion(version)
-                .setDrainBytes(
-                        spools.stream().mapToLong(FeedSpool::getDrainBytes).sum())
+                .setDrainBytes(spools.getDrainBytes())
+                .setIsUploadBlocked(spools.isUploadBlocked())
                 .addAllStatuses(selectStatuses(statuses, nowNanos))
                 .build();
         isHeartbeatPending = true;
@@ -193,6 +191,7 @@ public final class IngestServer {
     private static boolean hasChanged(ReceiverStatus before, ReceiverStatus after) {
         return before.getState() != after.getState()
                 || before.getHasOverlap() != after.getHasOverlap()
+                || before.getIsUploading() != after.getIsUploading()
                 || !before.getStoredKeyFrame().equals(after.getStoredKeyFrame());
     }
 
@@ -212,6 +211,9 @@ public final class IngestServer {
             assignFeeds(response.getFeedsList(), nowNanos);
             var _ = advanceFeeds(nowNanos);
         }
+        Set<String> uploadDirectories = Set.copyOf(response.getUploadDirectoriesList());
+        workersByDirectory.forEach(
+                (directory, worker) -> worker.setUploadRequested(uploadDirectories.contains(directory)));
         response.getStoredKeyFramesMap().forEach((directory, keyFrame) -> {
             FeedWorker worker = workersByDirectory.get(directory);
             if (worker != null) {
@@ -240,7 +242,7 @@ public final class IngestServer {
             String directory = feed.getDefinition().getDirectory();
             removedDirectories.remove(directory);
             workersByDirectory
-                    .computeIfAbsent(directory, _ -> new FeedWorker(context, this::createSpool, feed, nowNanos))
+                    .computeIfAbsent(directory, _ -> new FeedWorker(context, loop, spools, feed))
                     .setFeed(feed, nowNanos);
         }
         for (String directory : removedDirectories) {
@@ -249,15 +251,5 @@ public final class IngestServer {
             loop.schedule(Math.max(0, lingerEndNanos - nowNanos), worker::retireReceivers);
             sentStatusesByDirectory.remove(directory);
         }
-    }
-
-    private FeedSpool createSpool() {
-        return addSpool(HexFormat.of().toHexDigits(loop.getRandom().nextLong()));
-    }
-
-    private FeedSpool addSpool(String name) {
-        var spool = new FeedSpool(context, name);
-        spools.add(spool);
-        return spool;
     }
 }

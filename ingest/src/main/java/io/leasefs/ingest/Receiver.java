@@ -1,6 +1,7 @@
 package io.leasefs.ingest;
 
 import com.google.common.base.Ascii;
+import io.leasefs.ingest.camera.CameraConnection;
 import io.leasefs.ingest.camera.CameraConnection.Tracks;
 import io.leasefs.ingest.camera.CameraInput;
 import io.leasefs.ingest.camera.CameraProfile;
@@ -15,6 +16,7 @@ import io.leasefs.protocol.wire.IngestState;
 import io.leasefs.protocol.wire.ReceiverStatus;
 import io.leasefs.protocol.wire.StoredKeyFrame;
 import io.leasefs.recorder.FeedRecorder;
+import io.leasefs.recorder.FeedRecorder.Assignment;
 import io.leasefs.recorder.RecorderListener;
 import io.leasefs.recorder.RecorderStatus;
 import io.leasefs.recorder.runtime.Notice;
@@ -34,20 +36,14 @@ final class Receiver implements RecorderListener {
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
-    private static final long SLOW_FLUSH_MILLIS = 5000;
     private static final long MIN_BAD_STREAM_NANOS = TimeUnit.SECONDS.toNanos(30);
     private static final int MAX_ERROR_LENGTH = 500;
 
-    /** A standby whose spool was full uploads all of its input. After this time a new one tries to discard it again. */
-    private static final long MIN_DRAINING_STANDBY_NANOS = TimeUnit.MINUTES.toNanos(1);
-
     /**
      * @param status its container is the one that the camera needs
-     * @param isOutdated whether this standby holds input that the writer may never store, and must upload it
      * @param needsReconnection whether the connection delivers frames, but only a new one can copy them correctly
      */
-    record Snapshot(
-            ReceiverStatus status, boolean hasEnded, boolean isOutdated, boolean needsReconnection, long nanoTime) {}
+    record Snapshot(ReceiverStatus status, boolean hasEnded, boolean needsReconnection, long nanoTime) {}
 
     /** The spool's end offset and the longest wait, from a time on. */
     private record Window(long startNanoTime, long startOffset, long maxWaitMillis) {}
@@ -56,6 +52,7 @@ final class Receiver implements RecorderListener {
     final IngestContainer container;
     volatile boolean isClaimAllowed;
     volatile boolean hasOtherReceiver;
+    volatile boolean isUploadRequested;
     volatile @Nullable StoredKeyFrame writerKeyFrame;
 
     /** What is known about the camera, for the receiver that replaces this one. */
@@ -67,6 +64,7 @@ final class Receiver implements RecorderListener {
     private final long startNanoTime;
     private final ReceiverStatus.Builder status = ReceiverStatus.newBuilder();
     private volatile boolean isRetired;
+    private volatile @Nullable CameraConnection connection;
     private volatile Snapshot snapshot;
     private @Nullable StoredKeyFrame matchedKeyFrame;
     private Window previousWindow;
@@ -74,9 +72,7 @@ final class Receiver implements RecorderListener {
     private long lastEndOffset;
     private long lastProgressNanoTime;
     private boolean hasFlushed;
-    private boolean isRefused;
     private boolean hasEnded;
-    private boolean isOutdated;
     private boolean needsReconnection;
 
     Receiver(IngestContext context, FeedSpool spool, FeedDefinition definition, IngestContainer container) {
@@ -95,7 +91,6 @@ final class Receiver implements RecorderListener {
                         .build(),
                 false,
                 false,
-                false,
                 startNanoTime);
     }
 
@@ -108,8 +103,12 @@ final class Receiver implements RecorderListener {
         isRetired = true;
     }
 
-    boolean isSpoolClosed() {
-        return spool.isClosed();
+    /** Releases the camera without the spool's loop, which may hang. */
+    void abortConnection() {
+        CameraConnection current = connection;
+        if (current != null) {
+            current.abortConnection();
+        }
     }
 
     Snapshot getSnapshot() {
@@ -119,7 +118,6 @@ final class Receiver implements RecorderListener {
     @Override
     public void onFlush(long fileLength) {
         hasFlushed = true;
-        isRefused = false;
     }
 
     @Override
@@ -128,12 +126,8 @@ final class Receiver implements RecorderListener {
             case FILE_STARTED, FILE_RECOVERED, OUTAGE_ENDED ->
                 LOG.info("{}: {}", definition.getDirectory(), notice.message());
             case STANDBY_INACTIVE -> {}
-            case UPLOAD_REFUSED -> {
-                isRefused = true;
-                recordError(notice.message());
-            }
             case OUTAGE_STARTED -> {
-                if (!isRefused) {
+                if (!spool.isRefused()) {
                     recordError(notice.message());
                 }
             }
@@ -148,7 +142,7 @@ final class Receiver implements RecorderListener {
             CameraProfile knownProfile = profile;
             var input = new CameraInput(
                     loop,
-                    context.host(),
+                    this::openConnection,
                     source,
                     knownProfile == null
                             ? new CameraProfile(RemuxOptions.createDefault(container, source), Tracks.NONE)
@@ -161,6 +155,12 @@ final class Receiver implements RecorderListener {
             endReceiver(IngestState.RECORDER_FAILED, error);
             spool.discardSpool();
         }
+    }
+
+    private CameraConnection openConnection(FeedSource source, RemuxOptions options, Runnable wakeUp) {
+        CameraConnection newConnection = context.host().connectCamera(source, options, wakeUp);
+        connection = newConnection;
+        return newConnection;
     }
 
     private void startRecorder(CameraInput input) {
@@ -184,7 +184,11 @@ final class Receiver implements RecorderListener {
         if (error != null && !isRetired) {
             recordError(ErrorMessages.describeError(error));
         }
-        status.setState(state).clearBytesPerSecond().clearStoredKeyFrame().clearHasOverlap();
+        status.setState(state)
+                .clearBytesPerSecond()
+                .clearStoredKeyFrame()
+                .clearHasOverlap()
+                .clearIsUploading();
         publishSnapshot();
     }
 
@@ -198,10 +202,9 @@ final class Receiver implements RecorderListener {
         }
         input.pollCamera();
         boolean isWriter = isClaimAllowed;
-        if (isWriter) {
-            recorder.allowClaim();
-        }
+        recorder.setAssignment(new Assignment(isWriter && !isRetired, hasOtherReceiver, isUploadRequested));
         RecorderStatus recorderStatus = recorder.takeStatus();
+        spool.recordStatus(recorderStatus);
         IngestState state = judgeState(input, recorderStatus, isWriter);
         profile = input.getProfile();
         String defect = input.findDefect();
@@ -215,7 +218,7 @@ final class Receiver implements RecorderListener {
         status.clearStoredKeyFrame();
         try {
             if (!isWriter) {
-                followWriter(recorder, recorderStatus);
+                followWriter(recorder);
             } else if (hasOtherReceiver) {
                 recorder.findStoredKeyFrame().ifPresent(status::setStoredKeyFrame);
             }
@@ -226,24 +229,15 @@ final class Receiver implements RecorderListener {
         status.setState(state)
                 .setContainer(input.getRequiredContainer())
                 .setBacklogBytes(recorderStatus.backlogBytes())
-                .setHasOverlap(state == IngestState.STANDBY && matchedKeyFrame != null && !isOutdated);
+                .setHasOverlap(state == IngestState.STANDBY && matchedKeyFrame != null)
+                .setIsUploading(state == IngestState.STANDBY && spool.hasRecentFlush());
         publishSnapshot();
     }
 
     /** Discards the input that the writer has stored. */
-    private void followWriter(FeedRecorder recorder, RecorderStatus recorderStatus) throws IOException {
+    private void followWriter(FeedRecorder recorder) throws IOException {
         StoredKeyFrame keyFrame = writerKeyFrame;
-        isOutdated |= recorderStatus.isDraining()
-                && !recorderStatus.isSpoolFull()
-                && recorderStatus.waitMillis() < SLOW_FLUSH_MILLIS
-                && loop.getNanoTime() - startNanoTime > MIN_DRAINING_STANDBY_NANOS;
-        if (keyFrame == null || keyFrame.equals(matchedKeyFrame) || isOutdated) {
-            return;
-        }
-        if (matchedKeyFrame != null && matchedKeyFrame.getStreamId() != keyFrame.getStreamId()) {
-            // The writer has reconnected or restarted, so it may lack frames between the two key frames.
-            isOutdated = true;
-        } else if (recorder.discardStoredInput(keyFrame.getDigest())) {
+        if (keyFrame != null && !keyFrame.equals(matchedKeyFrame) && recorder.discardStoredInput(keyFrame)) {
             matchedKeyFrame = keyFrame;
         }
     }
@@ -271,10 +265,10 @@ final class Receiver implements RecorderListener {
         if (!isWriter) {
             return IngestState.STANDBY;
         }
-        if (isRefused) {
+        if (spool.isRefused()) {
             return IngestState.RECORDER_FAILED;
         }
-        if (recorderStatus.waitMillis() > SLOW_FLUSH_MILLIS) {
+        if (spool.isWaitingForCluster()) {
             return IngestState.CLUSTER_SLOW;
         }
         return hasFlushed ? IngestState.RECORDING : IngestState.STARTING;
@@ -307,6 +301,6 @@ final class Receiver implements RecorderListener {
     }
 
     private void publishSnapshot() {
-        snapshot = new Snapshot(status.build(), hasEnded, isOutdated, needsReconnection, loop.getNanoTime());
+        snapshot = new Snapshot(status.build(), hasEnded, needsReconnection, loop.getNanoTime());
     }
 }

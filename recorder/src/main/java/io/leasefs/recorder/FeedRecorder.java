@@ -12,6 +12,7 @@ import io.leasefs.recorder.runtime.Notice;
 import io.leasefs.recorder.runtime.RecorderLoop;
 import io.leasefs.recorder.split.InputMonitor;
 import io.leasefs.recorder.split.KeyFrameMatcher;
+import io.leasefs.recorder.split.KeyFrameMatcher.Match;
 import io.leasefs.recorder.split.SplitSettings;
 import io.leasefs.recorder.split.StreamSplitter;
 import io.leasefs.recorder.split.StreamSplitter.InputState;
@@ -46,6 +47,11 @@ public final class FeedRecorder {
 
     private static final int MAX_BLOCKS_PER_STEP = 16;
 
+    /** A standby that finds no proof after an upload keeps uploading for a growing time, so that it creates few files. */
+    private static final long MIN_DRAIN_EXTENSION_MILLIS = 5000;
+
+    private static final long MAX_DRAIN_EXTENSION_MILLIS = 600_000;
+
     /** Which files the recorder may write. */
     private enum Authority {
         /** None: a standby that cannot record yet. */
@@ -55,6 +61,15 @@ public final class FeedRecorder {
         /** Those of the feed. */
         FEED
     }
+
+    /**
+     * What the leader wants of the recorder of an ingest server.
+     *
+     * @param isWriter whether it takes over its feed, also again after a lost lease
+     * @param hasOtherReceiver whether it compares its frames with those of another recorder
+     * @param isUploadRequested whether it uploads its input although it is a standby
+     */
+    public record Assignment(boolean isWriter, boolean hasOtherReceiver, boolean isUploadRequested) {}
 
     private enum Phase {
         RUNNING,
@@ -78,7 +93,11 @@ public final class FeedRecorder {
     private @Nullable Uploader uploader;
     private Authority uploaderAuthority = Authority.NONE;
     private boolean isStopRequested;
+    private boolean isHandingOver;
     private boolean isClaimAllowed;
+    private Assignment assignment = new Assignment(false, true, false);
+    private long drainExtensionMillis;
+    private long drainEndMillis;
     private boolean isOutageReported;
     private boolean isFullSpoolReported;
     private long waitStartMillis = Long.MAX_VALUE;
@@ -156,10 +175,11 @@ public final class FeedRecorder {
         loop.submitTask(() -> isStopRequested = true);
     }
 
-    /** Lets the standby of an ingest server take over its feed. This method and the following three must run on the loop. */
-    public void allowClaim() {
-        if (!isClaimAllowed) {
-            isClaimAllowed = true;
+    /** This method and the following three must run on the loop. */
+    public void setAssignment(Assignment newAssignment) {
+        if (!newAssignment.equals(assignment)) {
+            assignment = newAssignment;
+            isClaimAllowed |= assignment.isWriter();
             loop.requestStep();
         }
     }
@@ -173,7 +193,6 @@ public final class FeedRecorder {
                 Math.max(maxWaitMillis, getWaitMillis()),
                 monitor.isRecordable() && !monitor.isVideoMissing(),
                 lastLevel != Level.AVAILABLE,
-                authority == Authority.DRAIN,
                 monitor.findUnplayableAlert().or(monitor::findKeyFrameAlert));
         maxWaitMillis = 0;
         return status;
@@ -184,9 +203,29 @@ public final class FeedRecorder {
         return phase == Phase.RUNNING && authority == Authority.FEED ? matcher.findStoredKeyFrame() : Optional.empty();
     }
 
-    /** Lets a standby discard the input that the feed's writer has stored, and returns whether its input has that key frame. */
-    public boolean discardStoredInput(long digest) throws IOException {
-        return phase == Phase.RUNNING && authority == Authority.NONE && matcher.discardStoredInput(digest);
+    /**
+     * Lets a standby discard the input that the feed's writer has provably stored, and upload the other input before that key frame.
+     * Returns whether its input has the key frame.
+     */
+    public boolean discardStoredInput(StoredKeyFrame report) throws IOException {
+        matcher.recordReport(report);
+        if (phase != Phase.RUNNING || authority != Authority.NONE || uploader != null) {
+            return false;
+        }
+        Match match = matcher.discardStoredInput(report.getDigest());
+        if (match == Match.PROVEN) {
+            drainExtensionMillis = 0;
+        } else if (match == Match.UNPROVEN) {
+            drainEndMillis = loop.getNowMillis() + drainExtensionMillis;
+            drainExtensionMillis =
+                    Math.clamp(2 * drainExtensionMillis, MIN_DRAIN_EXTENSION_MILLIS, MAX_DRAIN_EXTENSION_MILLIS);
+            loop.requestStep();
+        }
+        return match != Match.NONE;
+    }
+
+    private boolean isIngestRecorder() {
+        return settings.role() == Role.STANDBY && !settings.ingestServerName().isEmpty();
     }
 
     private long getWaitMillis() {
@@ -227,6 +266,9 @@ public final class FeedRecorder {
         updateInputState();
         splitter.scanInput();
         lastLevel = level;
+        if (isIngestRecorder() && assignment.hasOtherReceiver()) {
+            matcher.updateSums();
+        }
         updateAuthority(level);
         advanceUpload(level);
         spool.saveIndexIfStale();
@@ -278,7 +320,8 @@ public final class FeedRecorder {
 
     /**
      * A standby fences the other recorder only once it has a key frame of its own, so that every frame is in a file of at least
-     * one of the two. Until then it uploads as a drain, and only if it needs the space or will never record.
+     * one of the two. Until then it uploads as a drain, and only if it needs the space, will never record, or has frames that
+     * the writer may not store.
      */
     private void updateAuthority(Level level) {
         if (settings.role() != Role.STANDBY || authority == Authority.FEED) {
@@ -287,8 +330,17 @@ public final class FeedRecorder {
         // Without a spool, the input from the key frame on has no other file to go to.
         if (isClaimAllowed && splitter.getMonitor().isRecordable() && !(isStopRequested && settings.isSpooled())) {
             authority = Authority.FEED;
-        } else if (splitter.isFinished() || level != Level.AVAILABLE || splitter.isScanBlocked()) {
+        } else if (splitter.isFinished()
+                || level != Level.AVAILABLE
+                || splitter.isScanBlocked()
+                || matcher.hasUnprovenInput()
+                || assignment.isUploadRequested()) {
             authority = Authority.DRAIN;
+        } else if (isIngestRecorder()
+                && splitter.needsInput()
+                && !hasBacklog(level)
+                && loop.getNowMillis() >= drainEndMillis) {
+            authority = Authority.NONE;
         }
     }
 
@@ -310,13 +362,15 @@ public final class FeedRecorder {
             return;
         }
         if (uploaderAuthority != authority) {
+            isHandingOver = true;
             current.handOver();
         }
         current.advanceUpload(level);
-        if (current.isDone() && uploaderAuthority == authority) {
+        if (current.isDone() && !isHandingOver) {
             endRecording(null);
         } else if (current.isDone()) {
             uploader = null;
+            isHandingOver = false;
             splitter.restartScan();
         }
     }
@@ -343,7 +397,8 @@ public final class FeedRecorder {
                         owner,
                         settings.names(),
                         settings.role() == Role.STANDBY,
-                        settings.ingestServerName())
+                        settings.ingestServerName(),
+                        () -> assignment.isWriter())
                 : ClaimedFeed.createForDrain(loop, feeds, owner, settings.names());
     }
 

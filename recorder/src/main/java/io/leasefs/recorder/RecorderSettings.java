@@ -11,7 +11,7 @@ import java.time.Duration;
  * @param isSpooled false if the storage does not outlive the recorder, which then writes one file with the unchanged input
  * @param shouldAppend whether that one file exists already
  * @param mayFlushBetweenKeyFrames whether a flush that is due never waits for a key frame
- * @param ingestServerName empty unless an ingest server runs the recorder. Its standby then waits for {@link FeedRecorder#allowClaim}
+ * @param ingestServerName empty unless an ingest server runs the recorder. Its standby then waits for {@link FeedRecorder#setAssignment}
  */
 public record RecorderSettings(
         String clusterId,

@@ -10,7 +10,6 @@ import java.util.Optional;
  * @param waitMillis for how long input has been waiting for the cluster
  * @param maxWaitMillis the longest such wait since the previous status
  * @param isRecordable whether the input has had a key frame, and plays
- * @param isDraining whether the uploads go to files that are not part of the feed
  * @param inputProblem why the input yields no file that plays
  */
 public record RecorderStatus(
@@ -20,5 +19,4 @@ public record RecorderStatus(
         long maxWaitMillis,
         boolean isRecordable,
         boolean isSpoolFull,
-        boolean isDraining,
         Optional<String> inputProblem) {}

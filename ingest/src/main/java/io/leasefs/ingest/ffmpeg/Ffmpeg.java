@@ -63,7 +63,11 @@ public final class Ffmpeg implements CameraConnector {
     @Override
     public CameraConnection connectCamera(FeedSource source, RemuxOptions options, Runnable wakeUp) {
         var connection = new FfmpegConnection(executable, source, options, wakeUp);
-        Thread.ofPlatform().daemon().name("ffmpeg-output").start(connection::runChild);
+        try {
+            Thread.ofPlatform().daemon().name("ffmpeg-output").start(connection::runChild);
+        } catch (OutOfMemoryError error) {
+            connection.failConnection(error);
+        }
         return connection;
     }
 }

@@ -53,10 +53,15 @@ final class FfmpegConnection implements CameraConnection {
             outcome = copyOutput(
                     FfmpegCommand.createProcessBuilder(executable, FfmpegCommand.listArguments(source, options))
                             .start());
-        } catch (IOException | InterruptedException error) {
-            outcome = new Outcome(IngestState.RECORDER_FAILED, "cannot run ffmpeg: " + error.getMessage(), null);
+        } catch (IOException | InterruptedException | RuntimeException | OutOfMemoryError error) {
+            failConnection(error);
         }
         wakeUp.run();
+    }
+
+    void failConnection(Throwable error) {
+        abortConnection();
+        outcome = new Outcome(IngestState.RECORDER_FAILED, "cannot run ffmpeg: " + error.getMessage(), null);
     }
 
     @Override

@@ -118,7 +118,14 @@ public final class IngestNode implements IngestHost, AutoCloseable {
 
     @Override
     public Executor getDiskExecutor() {
-        return diskExecutor;
+        return task -> {
+            try {
+                diskExecutor.execute(task);
+            } catch (OutOfMemoryError _) {
+                // No thread can be started, so the spool's own one waits for the disk.
+                task.run();
+            }
+        };
     }
 
     @Override

@@ -28,6 +28,8 @@ final class ThreadEventLoop implements EventLoop {
                 1, Thread.ofPlatform().daemon().name(threadName).factory(), new ThreadPoolExecutor.DiscardPolicy());
         executor.setRemoveOnCancelPolicy(true);
         executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+        // At the limit of threads this throws, whereas a later task would be queued and never run.
+        executor.prestartCoreThread();
     }
 
     /** Drops the timers, and ignores later tasks. */
@@ -64,8 +66,15 @@ final class ThreadEventLoop implements EventLoop {
     private void runTask(Runnable task) {
         try {
             taskRunner.execute(task);
-        } catch (RuntimeException | Error error) {
+        } catch (RuntimeException error) {
             LOG.error("Uncaught exception on {}", Thread.currentThread().getName(), error);
+        } catch (Error error) {
+            // The interrupted task may have left a feed without a next step. Other servers take over the feeds.
+            try {
+                LOG.error("Exiting after an error on {}", Thread.currentThread().getName(), error);
+            } finally {
+                Runtime.getRuntime().halt(1);
+            }
         }
     }
 }

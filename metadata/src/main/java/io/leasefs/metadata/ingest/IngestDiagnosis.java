@@ -8,6 +8,7 @@ import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterables;
 import io.leasefs.metadata.alert.AlertKind;
 import io.leasefs.metadata.namespace.IngestTable;
+import io.leasefs.metadata.storage.LeaderContext;
 import io.leasefs.protocol.FeedDefinitions;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.LeaseFsException;
@@ -36,14 +37,19 @@ public final class IngestDiagnosis {
     /** A summary visits every feed, so its lifetime grows with their number: 5 s for 100,000. */
     private static final long SUMMARY_LIFETIME_NANOS_PER_FEED = 50_000;
 
+    /** For this long a second receiver may be starting without an alert. */
+    private static final long MAX_STANDBY_START_NANOS = TimeUnit.SECONDS.toNanos(30);
+
     private final EventLoop loop;
+    private final LeaderContext leader;
     private final IngestTable table;
     private final Map<String, IngestMember> membersByName;
     private @Nullable ClusterStatus summary;
     private long summaryExpiryNanoTime;
 
-    IngestDiagnosis(EventLoop loop, IngestTable table, Map<String, IngestMember> membersByName) {
+    IngestDiagnosis(EventLoop loop, LeaderContext leader, IngestTable table, Map<String, IngestMember> membersByName) {
         this.loop = loop;
+        this.leader = leader;
         this.table = table;
         this.membersByName = membersByName;
     }
@@ -203,10 +209,19 @@ public final class IngestDiagnosis {
     private boolean hasStandby(IngestFeed feed) {
         List<String> names = feed.getAssignment().getReceiversList();
         IngestMember writer = getMember(names.getFirst());
+        String directory = feed.getDefinition().getDirectory();
+        long nowNanos = leader.getLeaseClockNanos();
         return names.stream().skip(1).anyMatch(name -> {
-            IngestState state = judgeReceiver(name, feed.getDefinition().getDirectory());
-            return (state == IngestState.STANDBY || state == IngestState.STARTING)
-                    && !getMember(name).failureDomain.equals(writer.failureDomain);
+            IngestMember member = getMember(name);
+            IngestState state = judgeReceiver(name, directory);
+            // A trial does not count before it has input, or the alert would end with each attempt.
+            boolean isStarting = state == IngestState.STARTING
+                    && names.indexOf(name) == 1
+                    && !member.isSuspected(nowNanos)
+                    && nowNanos - member.getChangeNanos(directory) < MAX_STANDBY_START_NANOS;
+            return (state == IngestState.STANDBY || isStarting)
+                    && !member.isUploadBlocked
+                    && !member.failureDomain.equals(writer.failureDomain);
         });
     }
 

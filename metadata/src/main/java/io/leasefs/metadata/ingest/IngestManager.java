@@ -45,9 +45,11 @@ public final class IngestManager {
     /** Ten heartbeats. With one flush interval and the start of a child, the loss stays below 5 s. */
     private static final long SERVER_TIMEOUT_NANOS = Duration.ofMillis(2500).toNanos();
 
+    private static final long MAX_RESPONSIVE_SILENCE_NANOS =
+            Duration.ofMillis(1250).toNanos();
+
     /** The time in which every server finds a leader that is new, or that has been paused or cut off. */
-    private static final long LEADER_SEARCH_TIMEOUT_NANOS =
-            Duration.ofSeconds(10).toNanos();
+    static final long LEADER_SEARCH_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
 
     /** A longer interval between two ticks of the lease clock can have made the servers search for another leader. */
     private static final long MAX_TICK_INTERVAL_NANOS = Duration.ofMillis(700).toNanos();
@@ -105,13 +107,14 @@ public final class IngestManager {
     private long termNonce;
     private long changeCount;
     private long lastTickNanoTime;
+    private long lastHeartbeatNanos;
     private long nextRetryNanos;
 
     public IngestManager(EventLoop loop, LeaderContext leader, IngestTable table) {
         this.loop = loop;
         this.leader = leader;
         this.table = table;
-        diagnosis = new IngestDiagnosis(loop, table, membersByName);
+        diagnosis = new IngestDiagnosis(loop, leader, table, membersByName);
     }
 
     public void start() {
@@ -134,6 +137,12 @@ public final class IngestManager {
         long nowNanos = leader.getLeaseClockNanos();
         boolean hasRestarted =
                 member.isLive && member.storageId != 0 && heartbeat.getVersion().getTermNonce() == 0;
+        if (heartbeat.getVersion().getTermNonce() == 0) {
+            member.forgetFaults();
+        } else if (member.storageId != 0) {
+            awaitServersAfterOutage(member, nowNanos);
+        }
+        lastHeartbeatNanos = nowNanos;
         if (!member.isLive || member.storageId == 0) {
             mayRebalance |= nowNanos > LEADER_SEARCH_TIMEOUT_NANOS;
             LOG.info("Ingest server {} is live", member.name);
@@ -155,17 +164,21 @@ public final class IngestManager {
         member.maxFeedCount = heartbeat.getMaxFeedCount();
         member.isStopping = heartbeat.getIsStopping();
         member.drainBytes = heartbeat.getDrainBytes();
+        member.isUploadBlocked = heartbeat.getIsUploadBlocked();
         member.isLive = true;
+        member.isResponsive = true;
+        member.hasExtendedDeadline = false;
+        member.heartbeatNanos = nowNanos;
         member.deadlineNanos = nowNanos + SERVER_TIMEOUT_NANOS;
         if (hasRestarted) {
             // Until the new process reports, its feeds count as failed, so that their second receivers store the frames
             // of the gap now.
-            resetStatuses(member, IngestState.SERVER_SILENT);
+            resetStatuses(member, IngestState.SERVER_SILENT, nowNanos);
             changedDirectories.addAll(member.getStatuses().keySet());
         }
         for (ReceiverStatus status : heartbeat.getStatusesList()) {
             if (member.getStatuses().containsKey(status.getDirectory())) {
-                recordStatus(member, status);
+                recordStatus(member, status, nowNanos);
             }
         }
     }
@@ -179,7 +192,8 @@ public final class IngestManager {
         IngestHeartbeatResponse.Builder response = IngestHeartbeatResponse.newBuilder()
                 .setVersion(
                         AssignmentVersion.newBuilder().setTermNonce(termNonce).setChangeCount(member.changeCount))
-                .putAllStoredKeyFrames(member.pendingKeyFramesByDirectory);
+                .putAllStoredKeyFrames(member.pendingKeyFramesByDirectory)
+                .addAllUploadDirectories(member.uploadDirectories);
         member.pendingKeyFramesByDirectory.clear();
         if (!response.getVersion().equals(heartbeat.getVersion())) {
             member.getStatuses().keySet().forEach(directory -> response.addFeeds(getFeed(directory)));
@@ -241,13 +255,14 @@ public final class IngestManager {
         return member;
     }
 
-    private void recordStatus(IngestMember member, ReceiverStatus status) {
+    private void recordStatus(IngestMember member, ReceiverStatus status, long nowNanos) {
         String directory = status.getDirectory();
         ReceiverStatus previous = member.getStatus(directory);
-        member.putStatus(directory, status);
+        member.putStatus(directory, status, nowNanos);
         if (status.getStateValue() != previous.getStateValue()
                 || status.getContainerValue() != previous.getContainerValue()
-                || status.getHasOverlap() != previous.getHasOverlap()) {
+                || status.getHasOverlap() != previous.getHasOverlap()
+                || status.getIsUploading() != previous.getIsUploading()) {
             changedDirectories.add(directory);
         }
         if (status.hasStoredKeyFrame()) {
@@ -260,25 +275,49 @@ public final class IngestManager {
         }
     }
 
+    /** Servers that fell silent together have lost the network or the leader, so they get time to follow the first that returns. */
+    private void awaitServersAfterOutage(IngestMember firstMember, long nowNanos) {
+        long outageNanos = nowNanos - lastHeartbeatNanos;
+        if (outageNanos <= MAX_RESPONSIVE_SILENCE_NANOS) {
+            return;
+        }
+        for (IngestMember member : membersByName.values()) {
+            if (!member.equals(firstMember)
+                    && lastHeartbeatNanos - member.heartbeatNanos <= MAX_RESPONSIVE_SILENCE_NANOS) {
+                extendDeadline(member, nowNanos + Math.min(2 * outageNanos, LEADER_SEARCH_TIMEOUT_NANOS));
+            }
+        }
+    }
+
+    private static void extendDeadline(IngestMember member, long deadlineNanos) {
+        if (!member.hasExtendedDeadline) {
+            member.hasExtendedDeadline = true;
+            member.isLive = true;
+            member.deadlineNanos = Math.max(member.deadlineNanos, deadlineNanos);
+        }
+    }
+
     private void checkDeadline(IngestMember member, long nowNanos, boolean wasInterrupted) {
+        member.isResponsive = nowNanos - member.heartbeatNanos <= MAX_RESPONSIVE_SILENCE_NANOS;
         if (member.isLive && wasInterrupted) {
-            member.deadlineNanos = nowNanos + LEADER_SEARCH_TIMEOUT_NANOS;
-        } else if (member.isLive && nowNanos >= member.deadlineNanos) {
+            extendDeadline(member, nowNanos + LEADER_SEARCH_TIMEOUT_NANOS);
+        }
+        if (member.isLive && nowNanos >= member.deadlineNanos) {
             LOG.info(
                     "Ingest server {} is silent, with {} feeds",
                     member.name,
                     member.getStatuses().size());
             member.isLive = false;
-            resetStatuses(member, IngestState.STARTING);
+            resetStatuses(member, IngestState.STARTING, nowNanos);
             // They precede any other work, such as a large import.
             member.getStatuses().keySet().forEach(changedDirectories::addFirst);
         }
     }
 
-    private static void resetStatuses(IngestMember member, IngestState state) {
+    private static void resetStatuses(IngestMember member, IngestState state, long nowNanos) {
         List.copyOf(member.getStatuses().keySet())
                 .forEach(directory -> member.putStatus(
-                        directory, ReceiverStatus.newBuilder().setState(state).build()));
+                        directory, ReceiverStatus.newBuilder().setState(state).build(), nowNanos));
     }
 
     private static boolean isObsolete(IngestMember member, long nowNanos) {
@@ -318,8 +357,7 @@ public final class IngestManager {
             wakeUps.add(wakeUp);
         } else if (!feed.getDefinition().getIsPaused()
                 && planner.listReceivers(feed).stream()
-                                .filter(member -> member.isLive
-                                        && member.getStatus(directory).getState() != IngestState.RECORDER_STALLED)
+                                .filter(member -> member.isLive)
                                 .count()
                         < feed.getDefinition().getReceiverCount()) {
             waitingDirectories.add(directory);
@@ -355,7 +393,7 @@ public final class IngestManager {
     /** Starts moves away from the most loaded server, in batches. It moves only feeds that are healthy. */
     private void rebalanceFeeds(long nowNanos) {
         IngestMember source = membersByName.values().stream()
-                .filter(member -> member.isLive && member.storageId != 0 && !member.isStopping)
+                .filter(member -> member.isResponsive && !member.isStopping)
                 .max(Comparator.comparingDouble(member -> member.computeLoad(0)))
                 .orElse(null);
         if (source == null || !mayRebalance || planner.getMoveCount() > 0 || !proposedDirectories.isEmpty()) {
@@ -374,7 +412,7 @@ public final class IngestManager {
             List<IngestMember> receivers = planner.listReceivers(getFeed(directory));
             var peers = new ArrayList<>(receivers);
             peers.remove(source);
-            IngestMember target = planner.selectServer(receivers, peers);
+            IngestMember target = planner.selectMoveTarget(receivers, peers, nowNanos);
             if (target == null) {
                 continue;
             }
@@ -411,7 +449,10 @@ public final class IngestManager {
                     && before.getDefinition()
                             .getSource()
                             .equals(after.getDefinition().getSource());
-            member.putStatus(directory, isCurrent ? member.getStatus(directory) : ReceiverStatus.getDefaultInstance());
+            member.putStatus(
+                    directory,
+                    isCurrent ? member.getStatus(directory) : ReceiverStatus.getDefaultInstance(),
+                    leader.getLeaseClockNanos());
         }
         changedDirectories.add(directory);
     }

@@ -1,23 +1,38 @@
 package io.leasefs.metadata.ingest;
 
 import io.leasefs.protocol.FailureDomain;
+import io.leasefs.protocol.FeedDefinitions;
 import io.leasefs.protocol.wire.IngestServerStatus;
 import io.leasefs.protocol.wire.IngestState;
 import io.leasefs.protocol.wire.ReceiverStatus;
 import io.leasefs.protocol.wire.StoredKeyFrame;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** What a leader knows about one ingest server. Times are those of the lease clock. */
 final class IngestMember {
     /** A feed costs as much as this rate does, for its child process and its flushes. */
     private static final double BYTES_PER_SECOND_PER_FEED = 2_000_000;
 
+    /** For this long a fault counts against a server, unless its process restarts. */
+    private static final long FAULT_RETENTION_NANOS = Duration.ofMinutes(10).toNanos();
+
+    private static final long NEVER_NANOS = Long.MIN_VALUE / 2;
+
     final String name;
 
     /** One per assigned feed. */
     private final Map<String, ReceiverStatus> statusesByDirectory = new LinkedHashMap<>();
+
+    /** When each receiver has last changed its state, or has started or ceased to upload. */
+    private final Map<String, Long> changeNanosByDirectory = new HashMap<>();
+
+    /** The feeds whose input this server must upload as a second receiver. */
+    final Set<String> uploadDirectories = new LinkedHashSet<>();
 
     /** The key frames that the next response passes to this server as a second receiver. */
     final Map<String, StoredKeyFrame> pendingKeyFramesByDirectory = new HashMap<>();
@@ -35,9 +50,22 @@ final class IngestMember {
     long liveSinceNanos;
     long deadlineNanos;
     long drainBytes;
+    long heartbeatNanos = NEVER_NANOS;
+
+    /** It has sent a heartbeat so recently that it is unlikely to be found silent next. */
+    boolean isResponsive;
+
+    /** A deadline is extended only once per silence, so that repeated pauses of the leader cannot hide a dead server. */
+    boolean hasExtendedDeadline;
+
+    boolean isUploadBlocked;
+    long spoolFaultNanos = NEVER_NANOS;
+
+    /** The last time that it has failed to receive a camera which another server received. */
+    long cameraFaultNanos = NEVER_NANOS;
 
     /** The last return of the same process from a silence. */
-    long returnNanos = Long.MIN_VALUE / 2;
+    long returnNanos = NEVER_NANOS;
 
     /** It has returned twice within a short time, and has not been live for long since. */
     boolean isUnstable;
@@ -46,6 +74,7 @@ final class IngestMember {
     int proposedFeedCount;
 
     private long bytesPerSecond;
+    private int receivingCount;
 
     IngestMember(String name) {
         this.name = name;
@@ -59,20 +88,65 @@ final class IngestMember {
         return statusesByDirectory.getOrDefault(directory, ReceiverStatus.getDefaultInstance());
     }
 
+    long getChangeNanos(String directory) {
+        return changeNanosByDirectory.getOrDefault(directory, NEVER_NANOS);
+    }
+
     /** Adds the feed if it is new. */
-    void putStatus(String directory, ReceiverStatus status) {
-        bytesPerSecond += status.getBytesPerSecond() - getStatus(directory).getBytesPerSecond();
-        statusesByDirectory.put(directory, status);
+    void putStatus(String directory, ReceiverStatus status, long nowNanos) {
+        ReceiverStatus previous = statusesByDirectory.put(directory, status);
+        if (previous != null) {
+            addToTotals(previous, -1);
+        }
+        addToTotals(status, 1);
+        if (previous == null
+                || previous.getStateValue() != status.getStateValue()
+                || previous.getIsUploading() != status.getIsUploading()) {
+            changeNanosByDirectory.put(directory, nowNanos);
+        }
+        if (status.getState() == IngestState.RECORDER_STALLED || status.getState() == IngestState.SPOOL_FULL) {
+            spoolFaultNanos = nowNanos;
+        }
     }
 
     void removeFeed(String directory) {
-        bytesPerSecond -= getStatus(directory).getBytesPerSecond();
+        addToTotals(getStatus(directory), -1);
         statusesByDirectory.remove(directory);
+        changeNanosByDirectory.remove(directory);
+        uploadDirectories.remove(directory);
         pendingKeyFramesByDirectory.remove(directory);
     }
 
+    private void addToTotals(ReceiverStatus status, int sign) {
+        bytesPerSecond += sign * status.getBytesPerSecond();
+        receivingCount += FeedDefinitions.isReceiving(status.getState()) ? sign : 0;
+    }
+
+    void forgetFaults() {
+        spoolFaultNanos = NEVER_NANOS;
+        cameraFaultNanos = NEVER_NANOS;
+    }
+
+    boolean receivesCamera() {
+        return receivingCount > 0;
+    }
+
+    /** Returns false if its spools or its link to the chunk servers are known to fail. */
+    boolean canStoreInput(long nowNanos) {
+        return !isUploadBlocked && nowNanos - spoolFaultNanos >= FAULT_RETENTION_NANOS;
+    }
+
+    /** Returns whether it should get a feed only if no other server can. */
+    boolean isSuspected(long nowNanos) {
+        return !canStoreInput(nowNanos) || (!receivesCamera() && nowNanos - cameraFaultNanos < FAULT_RETENTION_NANOS);
+    }
+
     boolean acceptsFeed() {
-        return isLive && !isStopping && !isUnstable && statusesByDirectory.size() + proposedFeedCount < maxFeedCount;
+        return isLive
+                && isResponsive
+                && !isStopping
+                && !isUnstable
+                && statusesByDirectory.size() + proposedFeedCount < maxFeedCount;
     }
 
     /** Returns the load relative to {@link #maxFeedCount}, after {@code addedWeight}. It needs a heartbeat. */

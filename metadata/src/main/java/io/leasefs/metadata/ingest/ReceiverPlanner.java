@@ -3,7 +3,6 @@ package io.leasefs.metadata.ingest;
 import static io.leasefs.protocol.FeedDefinitions.isReceiving;
 import static java.util.Objects.requireNonNull;
 
-import io.leasefs.metadata.ingest.ReceiverTrials.Trial;
 import io.leasefs.protocol.wire.FeedAssignment;
 import io.leasefs.protocol.wire.IngestFeed;
 import io.leasefs.protocol.wire.IngestState;
@@ -16,7 +15,9 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,16 +28,35 @@ final class ReceiverPlanner {
     /** Exceeds the start of a receiver and two long groups of pictures. */
     private static final long HANDOVER_TIMEOUT_NANOS = Duration.ofSeconds(20).toNanos();
 
+    /** After a change of the leader, the servers find the new one within this time of each other. */
+    private static final long SUCCESSOR_SEARCH_TIMEOUT_NANOS =
+            Duration.ofSeconds(5).toNanos();
+
+    private static final long POLL_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
+
+    /** Exceeds the silence after which a receiver fails, so that one that shares a pause of the camera replaces no other. */
+    private static final long MIN_SUBSTITUTE_AGE_NANOS = Duration.ofSeconds(4).toNanos();
+
+    /** The writers are still late for a moment after an outage of the cluster has ended. */
+    private static final long MIN_SLOW_WRITER_NANOS = Duration.ofSeconds(3).toNanos();
+
+    /** Exceeds the longest group of pictures. A receiver reports any other delay as a failure. */
+    private static final long TRIAL_START_TIMEOUT_NANOS = Duration.ofMinutes(6).toNanos();
+
+    private static final long TRIAL_UPLOAD_TIMEOUT_NANOS =
+            Duration.ofSeconds(20).toNanos();
+
     /** Another server may not have these failures. A refused password is left out, because more attempts can lock the account. */
     private static final Set<IngestState> SERVER_DEPENDENT_STATES = EnumSet.of(
             IngestState.CAMERA_UNREACHABLE,
             IngestState.CAMERA_SILENT,
+            IngestState.RECORDER_STALLED,
             IngestState.RECORDER_FAILED,
             IngestState.SPOOL_FULL);
 
     private final Map<String, IngestMember> membersByName;
     private final ReceiverTrials trials = new ReceiverTrials();
-    private final Map<String, Long> handoverDeadlinesByDirectory = new HashMap<>();
+    private final Map<String, Long> handoverStartsByDirectory = new HashMap<>();
 
     /** The moves of the rebalancer: the server that each feed is to leave. */
     private final Map<String, IngestMember> sourcesByDirectory = new HashMap<>();
@@ -90,9 +110,14 @@ final class ReceiverPlanner {
         var receivers = new ArrayList<IngestMember>();
         if (feed.getDefinition().getIsPaused()) {
             forgetFeed(directory);
+        } else if (isInSharedOutage(assigned)) {
+            scheduleWakeUp(nowNanos + POLL_INTERVAL_NANOS);
+            return feed.getAssignment();
         } else {
             assigned.stream().filter(member -> member.isLive).forEach(receivers::add);
-            planReceivers(directory, feed.getDefinition().getReceiverCount(), receivers, nowNanos);
+            boolean isFailover = receivers.isEmpty() && !assigned.isEmpty();
+            planReceivers(directory, feed.getDefinition().getReceiverCount(), receivers, isFailover, nowNanos);
+            requestUploads(directory, receivers, nowNanos);
             if (receivers.isEmpty()) {
                 // A server that is only cut off keeps recording, and continues its file when it returns.
                 assigned.stream().filter(member -> !member.isStopping).forEach(receivers::add);
@@ -112,13 +137,12 @@ final class ReceiverPlanner {
         return assignment.build();
     }
 
-    /** Returns the server for another receiver: as far from {@code peers} as possible, and then the least loaded. */
+    /** Returns the server for a move of a healthy receiver: as far from {@code peers} as possible, and then the least loaded. */
     @Nullable
-    IngestMember selectServer(List<IngestMember> receivers, List<IngestMember> peers) {
-        return membersByName.values().stream()
-                .filter(member -> member.acceptsFeed() && !receivers.contains(member))
-                .min(Comparator.<IngestMember>comparingInt(member -> countSharedLevels(member, peers))
-                        .thenComparingDouble(member -> member.computeLoad(1)))
+    IngestMember selectMoveTarget(List<IngestMember> receivers, List<IngestMember> peers, long nowNanos) {
+        return streamCandidates(receivers)
+                .filter(member -> member.canStoreInput(nowNanos))
+                .min(comparePlacement(peers))
                 .orElse(null);
     }
 
@@ -130,27 +154,74 @@ final class ReceiverPlanner {
         return count;
     }
 
+    /**
+     * Returns the server for a receiver that the feed needs: one that it has not tried, and of those a healthy one.
+     *
+     * @param isUrgent prefers the servers that are known to reach cameras, because another failure would cost frames
+     */
+    private Optional<IngestMember> selectServer(
+            String directory,
+            Stream<IngestMember> candidates,
+            List<IngestMember> peers,
+            boolean isUrgent,
+            long nowNanos) {
+        return candidates.min(
+                Comparator.<IngestMember>comparingLong(member -> trials.getAttemptNanos(directory, member))
+                        .thenComparing(member -> member.isSuspected(nowNanos))
+                        .thenComparing(member -> isUrgent && !member.receivesCamera())
+                        .thenComparing(comparePlacement(peers)));
+    }
+
+    private Stream<IngestMember> streamCandidates(List<IngestMember> receivers) {
+        return membersByName.values().stream().filter(member -> member.acceptsFeed() && !receivers.contains(member));
+    }
+
+    private static Comparator<IngestMember> comparePlacement(List<IngestMember> peers) {
+        return Comparator.<IngestMember>comparingInt(member -> countSharedLevels(member, peers))
+                .thenComparingDouble(member -> member.computeLoad(1));
+    }
+
+    /** Returns whether the live ones of {@code assigned} are only the last to be found silent. */
+    private boolean isInSharedOutage(List<IngestMember> assigned) {
+        return assigned.stream().anyMatch(member -> member.isLive)
+                && assigned.stream().anyMatch(member -> !member.isLive)
+                && membersByName.values().stream().noneMatch(member -> member.isResponsive);
+    }
+
     /** Changes {@code receivers}, which are live. */
-    private void planReceivers(String directory, int receiverCount, List<IngestMember> receivers, long nowNanos) {
+    private void planReceivers(
+            String directory, int receiverCount, List<IngestMember> receivers, boolean isFailover, long nowNanos) {
+        recordFailures(directory, receivers, nowNanos);
         if (receiverCount == 2
                 && receivers.size() == 2
-                && hasMoreDistantServer(receivers)
+                && hasMoreDistantServer(receivers, nowNanos)
                 && canMove(directory, receivers.getLast())) {
             startMove(directory, receivers.getLast());
         }
+        boolean isHandover = receivers.stream().anyMatch(member -> isLeaving(directory, member));
+        boolean isMove = isMoving(directory, receivers);
+        if (!isMove && (isHandover || receivers.size() <= receiverCount)) {
+            replaceWithUntriedServers(directory, receivers, isHandover, nowNanos);
+        }
         var staying = new ArrayList<>(receivers);
         staying.removeIf(member -> isLeaving(directory, member));
-        for (IngestMember server;
-                staying.size() < receiverCount && (server = selectServer(receivers, staying)) != null; ) {
+        while (staying.size() < receiverCount) {
+            IngestMember server = isMove
+                    ? selectMoveTarget(receivers, staying, nowNanos)
+                    : selectServer(directory, streamCandidates(receivers), staying, isFailover, nowNanos)
+                            .orElse(null);
+            if (server == null) {
+                break;
+            }
             receivers.add(server);
             staying.add(server);
         }
-        if (staying.size() < receivers.size()) {
+        if (isHandover) {
             planHandover(directory, receivers, staying, nowNanos);
             return;
         }
         endHandover(directory);
-        replaceFailingReceivers(directory, receiverCount, receivers);
+        replaceFailingReceivers(directory, receiverCount, receivers, nowNanos);
         int maxCount = receivers.size() < receiverCount
                 ? receiverCount
                 : planTrial(directory, receiverCount, receivers, nowNanos);
@@ -159,97 +230,192 @@ final class ReceiverPlanner {
                 .clear();
     }
 
-    /** A second receiver continues from its last overlap, so it also has what a failing writer has missed since. */
-    private static void replaceFailingReceivers(String directory, int receiverCount, List<IngestMember> receivers) {
+    private void recordFailures(String directory, List<IngestMember> receivers, long nowNanos) {
+        boolean isCameraUp = receivers.stream().anyMatch(member -> isReceiving(getState(member, directory)));
+        for (IngestMember member : receivers) {
+            if (SERVER_DEPENDENT_STATES.contains(getState(member, directory))) {
+                trials.recordAttempt(directory, member, nowNanos);
+                member.cameraFaultNanos = isCameraUp ? nowNanos : member.cameraFaultNanos;
+            }
+        }
+    }
+
+    /**
+     * Replaces the receivers for which a trial would be too late: one with a stalled spool, which may hold the camera's only
+     * connection, and the failed successor of a server that stops.
+     */
+    private void replaceWithUntriedServers(
+            String directory, List<IngestMember> receivers, boolean isHandover, long nowNanos) {
+        for (IngestMember member : List.copyOf(receivers)) {
+            IngestState state = getState(member, directory);
+            if (member.isStopping
+                    || !(state == IngestState.RECORDER_STALLED
+                            || (isHandover
+                                    && !member.equals(receivers.getFirst())
+                                    && SERVER_DEPENDENT_STATES.contains(state)))) {
+                continue;
+            }
+            List<IngestMember> peers = receivers.stream()
+                    .filter(peer -> !peer.equals(member) && !peer.isStopping)
+                    .toList();
+            Stream<IngestMember> candidates = streamCandidates(receivers)
+                    .filter(server ->
+                            trials.isUntried(directory, server) && (isHandover || server.canStoreInput(nowNanos)));
+            selectServer(directory, candidates, peers, true, nowNanos).ifPresent(server -> {
+                receivers.remove(member);
+                receivers.add(server);
+            });
+        }
+    }
+
+    /** A second receiver keeps what the writer has not stored, so it also has what a failing writer has missed. */
+    private void replaceFailingReceivers(
+            String directory, int receiverCount, List<IngestMember> receivers, long nowNanos) {
         for (int index = 0; index < Math.min(receiverCount, receivers.size()); index++) {
             for (int otherIndex = index + 1; otherIndex < receivers.size(); otherIndex++) {
-                if (isFailing(getState(receivers.get(index), directory))
-                        && getState(receivers.get(otherIndex), directory) == IngestState.STANDBY) {
+                IngestState state = getState(receivers.get(index), directory);
+                IngestMember substitute = receivers.get(otherIndex);
+                ReceiverStatus status = substitute.getStatus(directory);
+                // Only an upload tells a cut link to the chunk servers from an outage that all servers share.
+                boolean isBetter = status.getState() == IngestState.STANDBY
+                        && (isFailing(state) || (state == IngestState.CLUSTER_SLOW && status.getIsUploading()));
+                if (isBetter && hasPassed(substitute.getChangeNanos(directory) + MIN_SUBSTITUTE_AGE_NANOS, nowNanos)) {
                     Collections.swap(receivers, index, otherIndex);
                 }
             }
         }
     }
 
+    private void requestUploads(String directory, List<IngestMember> receivers, long nowNanos) {
+        boolean isWriterSlow = !receivers.isEmpty() && isSlowWriter(directory, receivers.getFirst(), nowNanos);
+        for (IngestMember member : receivers) {
+            if (isWriterSlow && !member.equals(receivers.getFirst())) {
+                member.uploadDirectories.add(directory);
+            } else {
+                member.uploadDirectories.remove(directory);
+            }
+        }
+    }
+
+    private boolean isSlowWriter(String directory, IngestMember member, long nowNanos) {
+        return getState(member, directory) == IngestState.CLUSTER_SLOW
+                && hasPassed(member.getChangeNanos(directory) + MIN_SLOW_WRITER_NANOS, nowNanos);
+    }
+
     /** Adds a receiver if a trial is due, and returns how many receivers the feed keeps. */
     private int planTrial(String directory, int receiverCount, List<IngestMember> receivers, long nowNanos) {
-        if (receivers.stream()
-                .limit(receiverCount)
-                .noneMatch(member -> SERVER_DEPENDENT_STATES.contains(getState(member, directory)))) {
+        List<IngestMember> regularReceivers = List.copyOf(receivers.subList(0, receiverCount));
+        boolean hasFailure = regularReceivers.stream()
+                .anyMatch(member -> SERVER_DEPENDENT_STATES.contains(getState(member, directory)));
+        boolean isSlow = isSlowWriter(directory, receivers.getFirst(), nowNanos);
+        if (!hasFailure && !isSlow) {
             if (getState(receivers.getFirst(), directory) == IngestState.RECORDING
                     && receivers.stream().allMatch(member -> isReceiving(getState(member, directory)))) {
                 trials.forgetFeed(directory);
             }
             return receiverCount;
         }
-        Trial trial = trials.findLastTrial(directory);
         if (receivers.size() > receiverCount) {
-            boolean isPending = trial != null
-                    && nowNanos < trial.getDeadlineNanos()
-                    && getState(receivers.get(receiverCount), directory) == IngestState.STARTING;
-            wakeUpNanos = trial == null ? Long.MAX_VALUE : trial.getDeadlineNanos();
-            return isPending ? receiverCount + 1 : receiverCount;
+            IngestMember server = receivers.get(receiverCount);
+            long timeoutNanos = switch (getState(server, directory)) {
+                case STARTING -> TRIAL_START_TIMEOUT_NANOS;
+                case STANDBY -> TRIAL_UPLOAD_TIMEOUT_NANOS;
+                default -> 0;
+            };
+            return hasPassed(server.getChangeNanos(directory) + timeoutNanos, nowNanos)
+                    ? receiverCount
+                    : receiverCount + 1;
         }
-        if (trial == null || nowNanos >= trial.getNextStartNanos()) {
-            var excludedServers = new ArrayList<>(receivers);
-            if (trial != null && trial.server() != null) {
-                excludedServers.add(trial.server());
-            }
-            IngestMember otherServer = selectServer(excludedServers, receivers);
-            IngestMember server = otherServer != null ? otherServer : selectServer(receivers, receivers);
+        // For a slow writer, a second receiver is the trial, and a server whose own uploads wait is none.
+        Stream<IngestMember> candidates =
+                streamCandidates(receivers).filter(member -> hasFailure || !member.isUploadBlocked);
+        boolean needsTrial = hasFailure || regularReceivers.stream().skip(1).allMatch(member -> member.isUploadBlocked);
+        IngestMember server = needsTrial
+                ? selectServer(directory, candidates, receivers, true, nowNanos).orElse(null)
+                : null;
+        if (server != null && hasPassed(trials.getNextStartNanos(directory, server), nowNanos)) {
             trials.recordTrial(directory, server, nowNanos);
-            if (server != null) {
-                receivers.add(server);
-            }
+            receivers.add(server);
+        } else if (server == null) {
+            scheduleWakeUp(nowNanos + ReceiverTrials.MIN_INTERVAL_NANOS);
         }
-        wakeUpNanos = requireNonNull(trials.findLastTrial(directory)).getNextStartNanos();
         return receiverCount + 1;
     }
 
     private void planHandover(
             String directory, List<IngestMember> receivers, List<IngestMember> staying, long nowNanos) {
         IngestMember writer = receivers.getFirst();
-        wakeUpNanos = handoverDeadlinesByDirectory.computeIfAbsent(directory, _ -> nowNanos + HANDOVER_TIMEOUT_NANOS);
-        boolean isLate = nowNanos >= wakeUpNanos;
-        boolean isReady = !staying.isEmpty()
-                && staying.stream()
+        long startNanos = handoverStartsByDirectory.computeIfAbsent(directory, _ -> nowNanos);
+        boolean isMove = isMoving(directory, receivers);
+        boolean isLate = hasPassed(startNanos + HANDOVER_TIMEOUT_NANOS, nowNanos);
+        // A move is optional, so it needs all receivers. A stop continues with those that work.
+        List<IngestMember> successors = staying.stream()
+                .filter(member -> isMove || !isFailing(getState(member, directory)))
+                .toList();
+        boolean isReady = !successors.isEmpty()
+                && successors.stream()
                         .allMatch(member -> member.equals(writer)
                                 || member.getStatus(directory).getHasOverlap()
                                 || (isLate && isReceiving(getState(member, directory))));
         boolean hasFailed = isLate
-                || staying.isEmpty()
                 || isFailing(getState(writer, directory))
-                || staying.stream().anyMatch(member -> isFailing(getState(member, directory)));
-        if (isReady || (hasFailed && !sourcesByDirectory.containsKey(directory))) {
-            // A stalled server keeps a feed that no other server can take.
-            receivers.removeIf(member -> !staying.contains(member) && (member.isStopping || !staying.isEmpty()));
+                || (successors.isEmpty() && (isMove || !mayServerAppear(startNanos, nowNanos)))
+                || successors.stream().anyMatch(member -> isFailing(getState(member, directory)));
+        if (isReady || (hasFailed && !isMove)) {
+            receivers.retainAll(staying);
             // The order is kept within each group, so a writer that stays keeps its role.
             receivers.sort(Comparator.comparing(member -> !isReceiving(getState(member, directory))));
             endHandover(directory);
             wakeUpNanos = Long.MAX_VALUE;
         } else if (hasFailed) {
-            wakeUpNanos = nowNanos;
+            scheduleWakeUp(nowNanos);
             // The camera may accept only one connection. The next plan removes the added receiver.
             unmovableSourcesByDirectory.put(directory, sourcesByDirectory.remove(directory));
+        } else if (successors.isEmpty()) {
+            scheduleWakeUp(nowNanos + POLL_INTERVAL_NANOS);
         }
     }
 
+    /** Returns whether a server is late with its heartbeat, or may not have found this new leader yet. */
+    private boolean mayServerAppear(long handoverStartNanos, long nowNanos) {
+        return nowNanos
+                        < Math.min(
+                                IngestManager.LEADER_SEARCH_TIMEOUT_NANOS,
+                                handoverStartNanos + SUCCESSOR_SEARCH_TIMEOUT_NANOS)
+                || membersByName.values().stream()
+                        .anyMatch(member -> member.isLive && !member.isResponsive && !member.isStopping);
+    }
+
     /** Returns whether a server is farther from the writer than the second receiver is. */
-    private boolean hasMoreDistantServer(List<IngestMember> receivers) {
+    private boolean hasMoreDistantServer(List<IngestMember> receivers, long nowNanos) {
         List<IngestMember> writer = List.of(receivers.getFirst());
         int sharedLevelCount = countSharedLevels(receivers.getLast(), writer);
-        IngestMember server = sharedLevelCount == 0 ? null : selectServer(receivers, writer);
+        IngestMember server = sharedLevelCount == 0 ? null : selectMoveTarget(receivers, writer, nowNanos);
         return server != null && countSharedLevels(server, writer) < sharedLevelCount;
     }
 
+    private boolean isMoving(String directory, List<IngestMember> receivers) {
+        return receivers.contains(sourcesByDirectory.get(directory));
+    }
+
     private boolean isLeaving(String directory, IngestMember member) {
-        return member.isStopping
-                || member.equals(sourcesByDirectory.get(directory))
-                || getState(member, directory) == IngestState.RECORDER_STALLED;
+        return member.isStopping || member.equals(sourcesByDirectory.get(directory));
+    }
+
+    /** Otherwise the feed is planned again at {@code timeNanos}. */
+    private boolean hasPassed(long timeNanos, long nowNanos) {
+        if (nowNanos < timeNanos) {
+            scheduleWakeUp(timeNanos);
+        }
+        return nowNanos >= timeNanos;
+    }
+
+    private void scheduleWakeUp(long timeNanos) {
+        wakeUpNanos = Math.min(wakeUpNanos, timeNanos);
     }
 
     private void endHandover(String directory) {
-        handoverDeadlinesByDirectory.remove(directory);
+        handoverStartsByDirectory.remove(directory);
         sourcesByDirectory.remove(directory);
     }
 

@@ -3,44 +3,68 @@ package io.leasefs.metadata.ingest;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Schedules the additional receivers that test whether a feed's failure is one of its server, such as a cut link to the cameras. For
- * a camera that is really down, the interval doubles.
+ * The servers on which each feed has failed since it was last healthy, and the schedule of the additional receivers that test
+ * whether the failure is one of its server, such as a cut link to the cameras. For a camera that is really down, the interval doubles.
  */
 final class ReceiverTrials {
-    private static final long TRIAL_TIMEOUT_NANOS = Duration.ofSeconds(20).toNanos();
-    private static final long MIN_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
+    static final long MIN_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
+
     private static final long MAX_INTERVAL_NANOS = Duration.ofMinutes(10).toNanos();
+    private static final long MAX_UNTRIED_INTERVAL_NANOS =
+            Duration.ofSeconds(30).toNanos();
+    private static final int IMMEDIATE_TRIAL_COUNT = 3;
 
-    /** @param server null if no server could take the trial */
-    record Trial(@Nullable IngestMember server, long startNanos, long intervalNanos) {
-        long getDeadlineNanos() {
-            return startNanos + TRIAL_TIMEOUT_NANOS;
-        }
-
-        long getNextStartNanos() {
-            return startNanos + intervalNanos;
-        }
+    private static final class History {
+        final Map<String, Long> attemptNanosByServerName = new HashMap<>();
+        int trialCount;
+        long startNanos;
+        long intervalNanos;
     }
 
-    private final Map<String, Trial> trialsByDirectory = new HashMap<>();
+    private final Map<String, History> historiesByDirectory = new HashMap<>();
 
-    @Nullable
-    Trial findLastTrial(String directory) {
-        return trialsByDirectory.get(directory);
+    /** Returns {@link Long#MIN_VALUE} for a server that is untried. */
+    long getAttemptNanos(String directory, IngestMember server) {
+        History history = historiesByDirectory.get(directory);
+        return history == null
+                ? Long.MIN_VALUE
+                : history.attemptNanosByServerName.getOrDefault(server.name, Long.MIN_VALUE);
     }
 
-    void recordTrial(String directory, @Nullable IngestMember server, long nowNanos) {
-        Trial last = trialsByDirectory.get(directory);
-        long intervalNanos = last == null || last.server() == null
-                ? MIN_INTERVAL_NANOS
-                : Math.min(2 * last.intervalNanos(), MAX_INTERVAL_NANOS);
-        trialsByDirectory.put(directory, new Trial(server, nowNanos, intervalNanos));
+    boolean isUntried(String directory, IngestMember server) {
+        return getAttemptNanos(directory, server) == Long.MIN_VALUE;
+    }
+
+    /** Returns the earliest time of a trial on {@code server}. */
+    long getNextStartNanos(String directory, IngestMember server) {
+        History history = getHistory(directory);
+        if (!isUntried(directory, server)) {
+            return history.startNanos + history.intervalNanos;
+        }
+        return history.trialCount < IMMEDIATE_TRIAL_COUNT
+                ? history.startNanos
+                : history.startNanos + Math.min(history.intervalNanos, MAX_UNTRIED_INTERVAL_NANOS);
+    }
+
+    void recordAttempt(String directory, IngestMember server, long nowNanos) {
+        getHistory(directory).attemptNanosByServerName.put(server.name, nowNanos);
+    }
+
+    void recordTrial(String directory, IngestMember server, long nowNanos) {
+        recordAttempt(directory, server, nowNanos);
+        History history = getHistory(directory);
+        history.trialCount++;
+        history.startNanos = nowNanos;
+        history.intervalNanos = Math.clamp(2 * history.intervalNanos, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
     }
 
     void forgetFeed(String directory) {
-        trialsByDirectory.remove(directory);
+        historiesByDirectory.remove(directory);
+    }
+
+    private History getHistory(String directory) {
+        return historiesByDirectory.computeIfAbsent(directory, _ -> new History());
     }
 }

@@ -1,83 +1,217 @@
 package io.leasefs.recorder.split;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import io.leasefs.media.matroska.MatroskaContainer;
+import io.leasefs.media.matroska.MatroskaFrameSum;
 import io.leasefs.media.mpegts.PacketLayout;
+import io.leasefs.media.mpegts.TransportFrameSum;
 import io.leasefs.media.mpegts.TransportStreamContainer;
 import io.leasefs.media.splice.FrameDigest;
+import io.leasefs.media.splice.FrameSum;
 import io.leasefs.protocol.wire.StoredKeyFrame;
 import io.leasefs.recorder.spool.Spool;
 import io.leasefs.recorder.wire.Checkpoint;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /**
- * Relates the spools of two receivers of one camera by the content of their key frames. Arrival times cannot do that: a receiver
- * that was paused gets old frames late.
+ * Relates the spools of two receivers of one camera by the content of their frames. Arrival times cannot do that: a receiver that
+ * was paused gets old frames late.
+ *
+ * <p>Invariant: a standby discards the input between two key frames only if the writer has stored both, and the {@link FrameSum}
+ * between them is equal for the two. Equal key frames alone do not show a hole in the writer's input.
  */
 public final class KeyFrameMatcher {
-    /** Bounds the reads of one search in a backlog. */
-    private static final int MAX_NEW_DIGEST_COUNT = 64;
+    /** What a standby learns from a report of the writer. */
+    public enum Match {
+        /** The spool does not have the reported key frame. */
+        NONE,
+        /** The cluster has all frames before that key frame. */
+        PROVEN,
+        /** The cluster may lack frames before that key frame. */
+        UNPROVEN
+    }
 
+    private static final int MAX_REPORTED_KEY_FRAME_COUNT = 32;
+    private static final int MAX_WRITER_KEY_FRAME_COUNT = 256;
+
+    /** A report covers the key frames of this many flushes, because a later report can overtake it. */
+    private static final int REPORTED_CHECKPOINT_COUNT = 3;
+
+    private static final int READ_BYTES = 64 << 10;
     private static final int SYNC_BYTE = 0x47;
 
     private final Spool spool;
     private final StreamSplitter splitter;
     private final TreeMap<Long, OptionalLong> digestsByOffset = new TreeMap<>();
 
+    /** For each key frame, the sum of the frames before it. */
+    private final TreeMap<Long, Long> sumsByOffset = new TreeMap<>();
+
+    private final ArrayDeque<Long> checkpointOffsets = new ArrayDeque<>();
+    private final LinkedHashMap<Long, Long> writerSumsByDigest = new LinkedHashMap<>();
+
+    /** The writer's sum minus the own one, at the first key frame from {@link #anchorOffset} on. */
+    private long sumDifference;
+
+    private long anchorOffset = -1;
+    private long unprovenEndOffset;
+
     public KeyFrameMatcher(Spool spool, StreamSplitter splitter) {
         this.spool = spool;
         this.splitter = splitter;
+    }
+
+    /** Adds the frames up to the last scanned key frame to the sums. It must precede each upload, which deletes input. */
+    public void updateSums() throws IOException {
+        long checkpointOffset = getCheckpointOffset();
+        if (checkpointOffsets.isEmpty() || checkpointOffsets.getLast() != checkpointOffset) {
+            checkpointOffsets.add(checkpointOffset);
+            if (checkpointOffsets.size() > REPORTED_CHECKPOINT_COUNT + 1) {
+                checkpointOffsets.removeFirst();
+            }
+            sumsByOffset.headMap(checkpointOffsets.getFirst()).clear();
+            digestsByOffset.headMap(checkpointOffsets.getFirst()).clear();
+        }
+        for (Checkpoint entryPoint : splitter.getEntryPoints()) {
+            long offset = entryPoint.getOffset();
+            Map.Entry<Long, Long> last = sumsByOffset.lastEntry();
+            if (last != null && offset <= last.getKey()) {
+                continue;
+            }
+            if (last == null || last.getKey() < checkpointOffset) {
+                sumsByOffset.put(offset, hashPosition(offset));
+                continue;
+            }
+            var _ = findDigest(last.getKey());
+            Spool.Gap gap = spool.findGap(last.getKey() + 1);
+            boolean hasGap = gap != null && gap.startOffset() <= offset;
+            sumsByOffset.put(
+                    offset, hasGap ? hashPosition(offset) : last.getValue() + sumFrames(last.getKey(), offset));
+        }
+    }
+
+    /** Returns whether the spool holds input that a report has shown to be {@link Match#UNPROVEN}. */
+    public boolean hasUnprovenInput() {
+        return getCheckpointOffset() < unprovenEndOffset;
     }
 
     /** Returns the key frame at the checkpoint, before which the cluster has the input. */
     public Optional<StoredKeyFrame> findStoredKeyFrame() throws IOException {
         Checkpoint checkpoint = spool.getProgress().getCheckpoint();
         long offset = checkpoint.getOffset();
-        digestsByOffset.headMap(offset).clear();
-        OptionalLong digest =
-                checkpoint.getState() == Checkpoint.State.IN_FILE ? findDigest(offset) : OptionalLong.empty();
-        if (digest.isEmpty()) {
+        if (checkpoint.getState() != Checkpoint.State.IN_FILE
+                || !sumsByOffset.containsKey(offset)
+                || findDigest(offset).isEmpty()) {
             return Optional.empty();
         }
-        long streamId = Hashing.murmur3_128()
-                .newHasher()
-                .putLong(spool.getRecorderId())
-                .putLong(spool.getStreamStartOffset(offset))
-                .hash()
-                .asLong();
-        return Optional.of(StoredKeyFrame.newBuilder()
-                .setStreamId(streamId)
-                .setDigest(digest.getAsLong())
-                .build());
+        StoredKeyFrame.Builder report = StoredKeyFrame.newBuilder()
+                .setStreamId(hashPosition(spool.getStreamStartOffset(offset)))
+                .setDigest(findDigest(offset).getAsLong());
+        NavigableMap<Long, Long> storedSums = sumsByOffset.headMap(offset, true);
+        for (Map.Entry<Long, Long> sum :
+                Iterables.skip(storedSums.entrySet(), Math.max(0, storedSums.size() - MAX_REPORTED_KEY_FRAME_COUNT))) {
+            digestsByOffset
+                    .getOrDefault(sum.getKey(), OptionalLong.empty())
+                    .ifPresent(digest -> report.addRecentDigests(digest).addFrameSums(sum.getValue()));
+        }
+        return Optional.of(report.build());
+    }
+
+    /** Keeps the sums of {@code report} for later calls of {@link #discardStoredInput}. */
+    public void recordReport(StoredKeyFrame report) {
+        for (int index = 0; index < Math.min(report.getRecentDigestsCount(), report.getFrameSumsCount()); index++) {
+            writerSumsByDigest.putLast(report.getRecentDigests(index), report.getFrameSums(index));
+            if (writerSumsByDigest.size() > MAX_WRITER_KEY_FRAME_COUNT) {
+                writerSumsByDigest.pollFirstEntry();
+            }
+        }
     }
 
     /**
-     * Discards the input before the key frame that precedes the first one with {@code digest}, and returns whether there is one.
-     * The extra group of pictures holds the audio that the other muxer may have placed after its key frame. No upload may run.
+     * If the input up to the key frame with {@code digest} is proven, discards it up to the key frame before that one. The extra
+     * group of pictures holds the audio that the other muxer may have placed after its key frame. No upload may run.
      */
-    public boolean discardStoredInput(long digest) throws IOException {
-        Checkpoint start = spool.getProgress().getCheckpoint();
-        digestsByOffset.headMap(start.getOffset()).clear();
-        int maxDigestCount = digestsByOffset.size() + MAX_NEW_DIGEST_COUNT;
-        Checkpoint previous = start;
+    public Match discardStoredInput(long digest) throws IOException {
+        updateSums();
+        long startOffset = getCheckpointOffset();
+        if (anchorOffset != startOffset) {
+            findAnchor(startOffset);
+        }
+        Long writerSum = anchorOffset == startOffset ? writerSumsByDigest.get(digest) : null;
+        Checkpoint previous = null;
+        long matchOffset = -1;
         for (Checkpoint entryPoint : splitter.getEntryPoints()) {
-            if (findDigest(entryPoint.getOffset()).equals(OptionalLong.of(digest))) {
-                if (previous.getOffset() > start.getOffset()) {
-                    splitter.discardInputBefore(previous);
+            long offset = entryPoint.getOffset();
+            if (findDigest(offset).equals(OptionalLong.of(digest))) {
+                if (writerSum != null && Long.valueOf(writerSum - sumDifference).equals(sumsByOffset.get(offset))) {
+                    if (previous != null && previous.getOffset() > startOffset) {
+                        splitter.discardInputBefore(previous);
+                        anchorOffset = previous.getOffset();
+                    }
+                    return Match.PROVEN;
                 }
-                return true;
-            }
-            if (digestsByOffset.size() > maxDigestCount) {
-                break;
+                matchOffset = offset;
             }
             previous = entryPoint;
         }
-        return false;
+        unprovenEndOffset = Math.max(unprovenEndOffset, matchOffset);
+        return matchOffset < 0 ? Match.NONE : Match.UNPROVEN;
+    }
+
+    /** A proof starts at the spool's first frame, which the writer must have reported as a key frame. */
+    private void findAnchor(long startOffset) throws IOException {
+        // At the start of the input, only the header precedes the first key frame.
+        Map.Entry<Long, Long> first = sumsByOffset.ceilingEntry(startOffset);
+        if (first == null || (startOffset > 0 && first.getKey() > startOffset)) {
+            return;
+        }
+        OptionalLong digest = findDigest(first.getKey());
+        Long writerSum = digest.isEmpty() ? null : writerSumsByDigest.get(digest.getAsLong());
+        if (writerSum != null) {
+            anchorOffset = startOffset;
+            sumDifference = writerSum - first.getValue();
+        }
+    }
+
+    private long getCheckpointOffset() {
+        return spool.getProgress().getCheckpoint().getOffset();
+    }
+
+    private long sumFrames(long startOffset, long endOffset) throws IOException {
+        var block = ByteBuffer.allocate((int) Math.min(READ_BYTES, endOffset - startOffset));
+        FrameSum sum = null;
+        for (long offset = startOffset; offset < endOffset; block.compact()) {
+            int startIndex = block.position();
+            spool.readBytes(offset, block.limit((int) Math.min(block.capacity(), startIndex + endOffset - offset)));
+            offset += block.position() - startIndex;
+            if (sum == null) {
+                sum = block.get(0) == SYNC_BYTE ? new TransportFrameSum() : new MatroskaFrameSum();
+            }
+            sum.addBytes(block.flip());
+        }
+        return requireNonNull(sum).finishFrame();
+    }
+
+    /** Returns a value that no other spool or offset has. As a sum it prevents any proof across {@code offset}. */
+    private long hashPosition(long offset) {
+        return Hashing.murmur3_128()
+                .newHasher()
+                .putLong(spool.getRecorderId())
+                .putLong(offset)
+                .hash()
+                .asLong();
     }
 
     private OptionalLong findDigest(long offset) throws IOException {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,7 @@ public final class ClaimedFeed implements Destination {
     private final List<CompletableFuture<?>> closes = new ArrayList<>();
     private final boolean isDrain;
     private final String ingestServerName;
+    private final BooleanSupplier isAssignedWriter;
     private Mode mode;
     private @Nullable IndexedFile lastRecording;
     private @Nullable CompletableFuture<IndexedFile> nextFile;
@@ -67,7 +69,9 @@ public final class ClaimedFeed implements Destination {
             FileNames names,
             Mode mode,
             boolean isDrain,
-            String ingestServerName) {
+            String ingestServerName,
+            BooleanSupplier isAssignedWriter) {
+        this.isAssignedWriter = isAssignedWriter;
         this.loop = loop;
         this.feeds = feeds;
         this.owner = owner;
@@ -87,15 +91,24 @@ public final class ClaimedFeed implements Destination {
             FeedOwner owner,
             FileNames names,
             boolean shouldTakeOver,
-            String ingestServerName) {
+            String ingestServerName,
+            BooleanSupplier isAssignedWriter) {
         return new ClaimedFeed(
-                loop, feeds, owner, names, shouldTakeOver ? Mode.TAKE_OVER : Mode.START, false, ingestServerName);
+                loop,
+                feeds,
+                owner,
+                names,
+                shouldTakeOver ? Mode.TAKE_OVER : Mode.START,
+                false,
+                ingestServerName,
+                isAssignedWriter);
     }
 
     /** Another recorder may own the feed of {@code owner}, so the files of a drain form a feed of their own. */
     public static ClaimedFeed createForDrain(RecorderLoop loop, FeedClient feeds, FeedOwner owner, FileNames names) {
         String name = owner.getName() + DRAIN_INFIX + Long.toHexString(owner.getRecorderId());
-        return new ClaimedFeed(loop, feeds, owner.toBuilder().setName(name).build(), names, Mode.START, true, "");
+        return new ClaimedFeed(
+                loop, feeds, owner.toBuilder().setName(name).build(), names, Mode.START, true, "", () -> false);
     }
 
     @Override
@@ -105,7 +118,9 @@ public final class ClaimedFeed implements Destination {
 
     @Override
     public CompletableFuture<?> acquireAccess() {
-        return loop.moveToLoop(claimFeed(owner.getName(), mode)).thenRun(() -> mode = Mode.RESUME);
+        // The removal of an open file ends the ownership, but only the leader's assignment stops an ingest server.
+        Mode claimMode = isAssignedWriter.getAsBoolean() ? Mode.TAKE_OVER : mode;
+        return loop.moveToLoop(claimFeed(owner.getName(), claimMode)).thenRun(() -> mode = Mode.RESUME);
     }
 
     @Override

@@ -79,7 +79,9 @@ final class FootageChecker {
         boolean isPlayable =
                 path.endsWith(".ts") && !frames.isEmpty() && frames.getFirst() % camera.groupFrameCount == 0;
         for (int index = 1; isPlayable && index < frames.size(); index++) {
-            isPlayable = frames.get(index) == frames.getFirst() + index;
+            int nextNumber = frames.get(index - 1) + 1;
+            isPlayable = frames.get(index) >= nextNumber
+                    && frames.get(index) <= camera.droppedFrames.nextClearBit(nextNumber);
         }
         if (!isPlayable) {
             throw new InvariantViolation("ingest-playable", "%s has the frames %s".formatted(path, frames));

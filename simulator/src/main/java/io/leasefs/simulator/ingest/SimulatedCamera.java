@@ -9,7 +9,9 @@ import io.leasefs.protocol.wire.IngestState;
 import io.leasefs.testkit.Scheduler;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -35,6 +37,15 @@ final class SimulatedCamera {
     Tracks tracks = new Tracks(true, false);
 
     int connectionCount;
+    int maxConnectionCount = Integer.MAX_VALUE;
+
+    /** The frames arrive in bursts of this many, as the segments of HLS do. A connection starts with the last burst. */
+    int burstFrameCount = 1;
+
+    private final List<Connection> connections = new ArrayList<>();
+
+    /** The frames that some connection has lost, without which a file still counts as playable. */
+    final BitSet droppedFrames = new BitSet();
 
     private final Scheduler scheduler;
 
@@ -45,6 +56,11 @@ final class SimulatedCamera {
     SimulatedCamera(Scheduler scheduler, int groupFrameCount) {
         this.scheduler = scheduler;
         this.groupFrameCount = groupFrameCount;
+    }
+
+    int countOpenConnections() {
+        connections.removeIf(connection -> !connection.isOpen());
+        return connections.size();
     }
 
     static List<Integer> listFrameNumbers(byte[] recording) {
@@ -65,11 +81,11 @@ final class SimulatedCamera {
                 scheduler.getRandom().nextLong(Duration.ofMillis(500).toNanos());
         private final Tracks connectionTracks = tracks;
         private final int setupFrameNumber;
-        private final int firstFrameNumber;
+        final int firstFrameNumber;
         private final int[] counters = new int[PROGRAM_MAP_PID + 1];
         private @Nullable Defect defect;
         private long maxVideoFrameCount = Long.MAX_VALUE;
-        private int nextFrameNumber;
+        int nextFrameNumber;
         private int silentFrameNumber = Integer.MAX_VALUE;
         private int endFrameNumber = Integer.MAX_VALUE;
 
@@ -77,9 +93,26 @@ final class SimulatedCamera {
             long setupNanos =
                     scheduler.getRandom().nextLong(Duration.ofMillis(500).toNanos());
             setupFrameNumber = getFrameNumber(scheduler.getNanoTime() + setupNanos);
-            firstFrameNumber = (setupFrameNumber / groupFrameCount + 1) * groupFrameCount;
+            firstFrameNumber = burstFrameCount == 1
+                    ? (setupFrameNumber / groupFrameCount + 1) * groupFrameCount
+                    : Math.max(0, setupFrameNumber / burstFrameCount - 1) * burstFrameCount;
             nextFrameNumber = firstFrameNumber;
             connectionCount++;
+            if (countOpenConnections() >= maxConnectionCount) {
+                abortConnection();
+            }
+            connections.add(this);
+        }
+
+        /** The connection survives the loss of the next frames. */
+        void dropFrames(int frameCount) {
+            droppedFrames.set(nextFrameNumber, nextFrameNumber + frameCount);
+            nextFrameNumber += frameCount;
+        }
+
+        /** A child that cannot write its output ignores a request to stop. */
+        boolean isOpen() {
+            return endFrameNumber == Integer.MAX_VALUE || hasBufferedBytes();
         }
 
         void setDefect(Defect newDefect) {
@@ -113,8 +146,11 @@ final class SimulatedCamera {
         @Override
         public boolean hasBufferedBytes() {
             return nextFrameNumber < Math.min(endFrameNumber, silentFrameNumber)
-                    && (endFrameNumber != Integer.MAX_VALUE
-                            || nextFrameNumber <= getFrameNumber(scheduler.getNanoTime() - delayNanos));
+                    && (endFrameNumber != Integer.MAX_VALUE || nextFrameNumber <= getLastSentFrameNumber());
+        }
+
+        private int getLastSentFrameNumber() {
+            return (getFrameNumber(scheduler.getNanoTime() - delayNanos) + 1) / burstFrameCount * burstFrameCount - 1;
         }
 
         @Override
@@ -129,8 +165,7 @@ final class SimulatedCamera {
 
         @Override
         public long getVideoFrameCount() {
-            int lastFrameNumber = Math.min(
-                    getFrameNumber(scheduler.getNanoTime() - delayNanos), Math.min(endFrameNumber, silentFrameNumber));
+            int lastFrameNumber = Math.min(getLastSentFrameNumber(), Math.min(endFrameNumber, silentFrameNumber));
             return Math.clamp(lastFrameNumber - (long) setupFrameNumber, 0, maxVideoFrameCount);
         }
 

@@ -13,6 +13,7 @@ import io.leasefs.protocol.FeedSource;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.recorder.spool.MemoryStorage;
 import io.leasefs.recorder.spool.SpoolStorage;
+import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** A production {@link IngestServer} on a simulated machine, whose spools outlive its processes. */
@@ -39,6 +41,8 @@ final class SimulatedIngestServer implements IngestHost {
     private long storageId;
     private IngestServer server;
     private boolean isCutOffFromCameras;
+    private boolean isDiskHung;
+    private boolean isAtThreadLimit;
 
     SimulatedIngestServer(
             SimulatedCluster cluster, String name, String failureDomain, Map<String, SimulatedCamera> camerasByUrl) {
@@ -55,12 +59,18 @@ final class SimulatedIngestServer implements IngestHost {
     void restartProcess() {
         node.restartProcess();
         loops.clear();
+        connections.forEach(SimulatedCamera.Connection::abortConnection);
+        isDiskHung = false;
         server = startServer();
+    }
+
+    CompletableFuture<Boolean> startStop() {
+        return server.stopServer();
     }
 
     /** Returns whether the cluster had all spooled input at the exit. */
     boolean stopProcess() {
-        var result = server.stopServer();
+        var result = startStop();
         cluster.waitUntil(result::isDone);
         node.crashProcess();
         return result.resultNow();
@@ -80,6 +90,31 @@ final class SimulatedIngestServer implements IngestHost {
     /** Acts as a disk operation that never returns, in the oldest spool. */
     void hangOldestLoop() {
         loops.getFirst().hangLoop();
+    }
+
+    /** All present and later spools hang, until the process restarts. */
+    void hangDisk() {
+        isDiskHung = true;
+        loops.forEach(HangingLoop::hangLoop);
+    }
+
+    void setAtThreadLimit(boolean isAtLimit) {
+        isAtThreadLimit = isAtLimit;
+    }
+
+    int getThreadCount() {
+        return loops.size();
+    }
+
+    long countOpenConnections() {
+        return connections.stream().filter(SimulatedCamera.Connection::isOpen).count();
+    }
+
+    void cutOffFrom(List<? extends SimulatedNode> nodes) {
+        var _ = cluster.getNetwork()
+                .partitionHosts(
+                        List.of(node.getHost()),
+                        nodes.stream().map(SimulatedNode::getHost).toList());
     }
 
     void setCutOffFromCameras(boolean isCutOff) {
@@ -111,6 +146,9 @@ final class SimulatedIngestServer implements IngestHost {
 
     @Override
     public EventLoop createLoop() {
+        if (isAtThreadLimit) {
+            throw new OutOfMemoryError("unable to create native thread");
+        }
         loops.add(new HangingLoop(getProcess().createLoop()));
         return loops.getLast();
     }
@@ -128,6 +166,9 @@ final class SimulatedIngestServer implements IngestHost {
 
     @Override
     public SpoolStorage openSpool(String spoolName) {
+        if (isDiskHung) {
+            loops.forEach(HangingLoop::hangLoop);
+        }
         return spoolsByName.computeIfAbsent(spoolName, _ -> new MemoryStorage());
     }
 
