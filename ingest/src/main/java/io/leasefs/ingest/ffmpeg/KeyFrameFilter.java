@@ -2,6 +2,8 @@ package io.leasefs.ingest.ffmpeg;
 
 import com.google.protobuf.ByteString;
 import io.leasefs.media.codec.Codec;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeyFrameFilter {
     /** A key frame whose first slice is further from its start passes unchanged. */
-    static final int MAX_HEADER_BYTES = 16 << 10;
+    private static final int MAX_HEADER_BYTES = 16 << 10;
 
     private static final int PACKET_BYTES = 188;
     private static final int PES_HEADER_BYTES = 9;
@@ -66,8 +68,7 @@ final class KeyFrameFilter {
     /** Returns false if the frame's header continues beyond {@code length}. */
     private boolean tryFilterKeyFrame(byte[] bytes, int startOffset, int length) {
         int pid = getPid(bytes, startOffset);
-        int[] offsets = new int[MAX_HEADER_BYTES];
-        int byteCount = 0;
+        var payloads = new ArrayList<ByteBuffer>();
         int offset = startOffset;
         for (; offset + PACKET_BYTES <= Math.min(length, startOffset + MAX_HEADER_BYTES); offset += PACKET_BYTES) {
             if (getPid(bytes, offset) != pid) {
@@ -79,22 +80,19 @@ final class KeyFrameFilter {
             } else if (startsPesPacket(bytes, offset)) {
                 break;
             }
-            while (payloadOffset < offset + PACKET_BYTES) {
-                offsets[byteCount++] = payloadOffset++;
-            }
+            int endOffset = offset + PACKET_BYTES;
+            payloadOffset = Math.min(payloadOffset, endOffset);
+            payloads.add(ByteBuffer.wrap(bytes, payloadOffset, endOffset - payloadOffset));
         }
-        byte[] frame = new byte[byteCount];
-        for (int index = 0; index < byteCount; index++) {
-            frame[index] = bytes[offsets[index]];
-        }
-        KeyFrameHeader header = KeyFrameHeader.parseHeader(frame);
+        var frame = ByteBuffer.allocate(
+                payloads.stream().mapToInt(ByteBuffer::remaining).sum());
+        payloads.forEach(payload -> frame.put(payload.duplicate()));
+        KeyFrameHeader header = KeyFrameHeader.parseHeader(frame.array());
         if (header == null) {
             return offset + PACKET_BYTES <= length;
         }
-        byte[] normalizedBytes = header.formatNormalizedBytes();
-        for (int index = 0; index < normalizedBytes.length; index++) {
-            bytes[offsets[index]] = normalizedBytes[index];
-        }
+        frame.rewind().put(0, header.formatNormalizedBytes());
+        payloads.forEach(payload -> frame.get(bytes, payload.position(), payload.remaining()));
         compareHeader(pid, header);
         return true;
     }

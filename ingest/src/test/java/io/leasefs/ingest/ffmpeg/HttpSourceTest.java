@@ -11,6 +11,7 @@ import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import io.leasefs.testkit.Clips;
+import io.leasefs.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -114,6 +115,19 @@ class HttpSourceTest extends FfmpegFixture {
         Recording recording = recordCamera(startServer(_ -> stream) + "/live.ts");
 
         assertThat(recording.getDefectMessage()).isEqualTo(expectedDefect);
+    }
+
+    @Test
+    @ExpectedFailure("until the next connection, the frames after a restart of the timestamps are 11 µs apart")
+    void keepsFrameDurationsAfterRestartOfTimestamps() throws Exception {
+        byte[] stream = Bytes.concat(encodeSegment(), encodeSegment());
+        Path file = Files.write(
+                directory.resolve("recording"),
+                recordCamera(startServer(_ -> stream) + "/live.ts").getContent());
+
+        byte[] framesAtOriginalRate = Clips.runFfmpeg("-i " + file + " -vf fps=10 -f framecrc -");
+
+        assertThat(Clips.parseFrames(new String(framesAtOriginalRate, UTF_8))).hasSize(2 * TestVideo.FRAME_COUNT);
     }
 
     @ParameterizedTest
