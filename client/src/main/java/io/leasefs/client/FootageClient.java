@@ -35,7 +35,11 @@ public final class FootageClient {
     private final AsyncClient client;
 
     public FootageClient(LeaseFsClient client) {
-        this.client = client.getAsyncClient();
+        this(client.getAsyncClient());
+    }
+
+    public FootageClient(AsyncClient client) {
+        this.client = client;
     }
 
     public static <T> T waitForResult(CompletableFuture<T> future) throws IOException {
@@ -111,9 +115,9 @@ public final class FootageClient {
                 .getRedeemedAccess();
     }
 
-    /** Returns a reader that knows the file's visible length. It waits for the proof of an open file's length, or fails. */
+    /** Returns a reader that knows the file's visible length. It waits for the proof of an open file's length, or fails. A file in salvage has its proven length. */
     public CompletableFuture<AsyncReader> openReader(long fileId) {
-        return client.pickReaderGroup().openReader(fileId, false);
+        return client.pickReaderGroup().openFootageReader(fileId);
     }
 
     /** Returns a stream of at least the first {@code provenLength} bytes, which must be visible. It needs no proof of the file's end. */

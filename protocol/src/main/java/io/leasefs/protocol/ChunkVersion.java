@@ -30,6 +30,11 @@ public record ChunkVersion(long value) {
         return status.getIsRecovering() ? epoch.getRecoveredEpoch() : epoch;
     }
 
+    /** Returns whether a restore has interrupted the file, and its salvage has not closed it yet. */
+    public static boolean isSalvaging(InodeStatus status) {
+        return status.getIsRecovering() && of(status.getEpoch()).isFirstOfGeneration();
+    }
+
     public int getGeneration() {
         return (int) (value >>> GENERATION_SHIFT);
     }

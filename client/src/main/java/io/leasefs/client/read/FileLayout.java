@@ -28,6 +28,10 @@ final class FileLayout {
     /** Extents whose replicas all failed. They are tried again only while the leader does not answer. */
     private final TreeMap<Long, Extent> failedExtents = new TreeMap<>();
 
+    /** The greatest length that this reader has observed under each writer epoch. */
+    private final TreeMap<Long, Long> visibleLengthsByEpoch = new TreeMap<>();
+
+    private boolean hasLostBytes;
     private AccessGrant grant = AccessGrant.getDefaultInstance();
     private final AtomicLong length = new AtomicLong();
     private volatile long firstLoggedLength = -1;
@@ -77,8 +81,14 @@ final class FileLayout {
         return firstStatus;
     }
 
-    /** Adds what an observation shows, up to {@code provenLength}. */
-    void addObservation(ChunkList list, Collection<OpenChunkWatch> watches, long provenLength) {
+    /** Returns whether a restore or an accepted loss has removed bytes that were visible, and a later lease has written others there. */
+    boolean hasLostBytes() {
+        return hasLostBytes;
+    }
+
+    /** Adds what an observation with {@code visibleLength} shows, up to that length or {@code priorLength}. */
+    void addObservation(ChunkList list, Collection<OpenChunkWatch> watches, long visibleLength, long priorLength) {
+        long provenLength = Math.max(visibleLength, priorLength);
         if (firstLoggedLength < 0) {
             firstLoggedLength = list.getStatus().getLength();
             firstStatus = list.getStatus();
@@ -93,14 +103,20 @@ final class FileLayout {
                         list.getOpenChunksList().stream().noneMatch(chunk -> chunk.getChunkIndex() == chunkIndex));
         for (OpenChunkWatch watch : watches) {
             Extent extent = watch.findExtent(provenLength);
-            if (extent != null) {
+            if (extent != null && checkChunk(extent.version(), extent.startOffset())) {
                 openExtents.merge(
                         extent.chunkIndex(),
                         extent,
                         (known, added) -> added.endOffset() >= known.endOffset() ? added : known);
             }
         }
+        if (hasLostBytes) {
+            return;
+        }
         writerEpoch = ChunkVersion.getWriterEpoch(list.getStatus()).value();
+        if (visibleLength > getVisibleLengthBefore(writerEpoch + 1)) {
+            visibleLengthsByEpoch.put(writerEpoch, visibleLength);
+        }
         raiseLength(provenLength);
         modificationTimeMillis = list.getStatus().getModificationTimeMillis();
         isFileOpen = list.getStatus().getIsOpen();
@@ -113,7 +129,9 @@ final class FileLayout {
         }
         for (SealedChunk chunk : list.getSealedChunksList()) {
             long endOffset = Math.min(chunk.getEndOffset(), provenLength);
-            if (chunk.getStartOffset() < endOffset) {
+            if (checkChunk(chunk.getVersion(), chunk.getStartOffset()) && chunk.getStartOffset() < endOffset) {
+                // A salvage divides a file into other chunks, and an extent within this one would hide its end.
+                sealedExtents.subMap(chunk.getStartOffset(), endOffset).clear();
                 sealedExtents.put(
                         chunk.getStartOffset(),
                         new Extent(
@@ -127,6 +145,24 @@ final class FileLayout {
             }
         }
         grant = list.getGrant();
+    }
+
+    /**
+     * Returns false from the first chunk on that starts below a length of an earlier lease. The recovery of a lease gives its chunks
+     * the next version, and a salvage copies them under the first version of a generation.
+     */
+    private boolean checkChunk(long version, long startOffset) {
+        ChunkVersion chunkVersion = ChunkVersion.of(version);
+        hasLostBytes |= !chunkVersion.isFirstOfGeneration()
+                && startOffset
+                        < getVisibleLengthBefore(
+                                chunkVersion.getRecoveredEpoch().value());
+        return !hasLostBytes;
+    }
+
+    private long getVisibleLengthBefore(long epoch) {
+        Map.Entry<Long, Long> entry = visibleLengthsByEpoch.lowerEntry(epoch);
+        return entry == null ? 0 : entry.getValue();
     }
 
     @Nullable

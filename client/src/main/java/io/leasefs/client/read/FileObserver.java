@@ -270,7 +270,14 @@ final class FileObserver implements OpenChunkWatch.Listener, ClientLoop.Operatio
         VisibleLength visibleLength = VisibleLength.computeLength(
                 list.getStatus().getLength(),
                 watches.values().stream().map(OpenChunkWatch::getViews).toList());
-        layout.addObservation(list, watches.values(), Math.max(priorLength, visibleLength.length()));
+        layout.addObservation(list, watches.values(), visibleLength.length(), priorLength);
+        if (layout.hasLostBytes()) {
+            fail(LeaseFsException.create(
+                    ErrorCode.NOT_FOUND,
+                    "a restore or an accepted loss has removed bytes of file %d since it was opened; open it again",
+                    list.getStatus().getInodeId()));
+            return;
+        }
         listener.onObservation(new Observation(list.getStatus(), visibleLength, loop.getNanoTime() - firstListNanos));
         if (!isStopped) {
             scheduleList(hasChunkStopped || visibleLength.certainty() == VisibleLength.Certainty.OUTDATED_LIST);

@@ -7,6 +7,7 @@ import io.leasefs.client.runtime.Failures;
 import io.leasefs.client.runtime.MemoryBudget;
 import io.leasefs.client.runtime.ReadClass;
 import io.leasefs.client.runtime.SuspectList;
+import io.leasefs.protocol.ChunkVersion;
 import io.leasefs.protocol.FailureDomain;
 import io.leasefs.protocol.error.NotFoundException;
 import io.leasefs.protocol.security.Token;
@@ -17,6 +18,7 @@ import io.leasefs.protocol.wire.ServerEndpoint;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What the readers of one loop share. The budget, the suspects and the balancer are shared with the other loops too. */
@@ -107,7 +109,12 @@ public final class ReaderGroup {
 
     /** Like {@link #openReader(String, boolean)}, for the file with {@code fileId}. */
     public CompletableFuture<AsyncReader> openReader(long fileId, boolean acceptsLowerBound) {
-        return startReader(createListRequest(fileId), new FileLayout(), acceptsLowerBound);
+        return startReader(createListRequest(fileId), new FileLayout(), status -> acceptsLowerBound);
+    }
+
+    /** Waits for the exact length, unless the file is in salvage after a restore, which can wait for an operator. */
+    public CompletableFuture<AsyncReader> openFootageReader(long fileId) {
+        return startReader(createListRequest(fileId), new FileLayout(), ChunkVersion::isSalvaging);
     }
 
     /** Returns a file's status with its visible length, or fails after {@code timeout}. Any thread may call it. */
@@ -136,7 +143,7 @@ public final class ReaderGroup {
     private void attemptOpen(String path, boolean acceptsLowerBound, CompletableFuture<AsyncReader> result) {
         ListChunks.Builder request = ListChunks.newBuilder().setPath(path).setMaxChunkCount(CHUNK_PAGE_SIZE);
         var layout = new FileLayout();
-        CompletableFuture<AsyncReader> attempt = startReader(request, layout, acceptsLowerBound);
+        CompletableFuture<AsyncReader> attempt = startReader(request, layout, status -> acceptsLowerBound);
         result.whenComplete((reader, error) -> attempt.cancel(false));
         attempt.thenCompose(reader -> layout.hasFirstLength() && !layout.hasStatusChanged()
                         ? CompletableFuture.completedFuture(true)
@@ -159,7 +166,7 @@ public final class ReaderGroup {
     }
 
     private CompletableFuture<AsyncReader> startReader(
-            ListChunks.Builder request, FileLayout layout, boolean acceptsLowerBound) {
+            ListChunks.Builder request, FileLayout layout, Predicate<InodeStatus> acceptsLowerBound) {
         return loop.submit(result -> {
             FileObserver.observeUntil(
                     this,
@@ -168,7 +175,8 @@ public final class ReaderGroup {
                     operationTimeout,
                     result,
                     observation -> observation.isExact()
-                                    || (acceptsLowerBound && observation.elapsedNanos() >= EXACT_LENGTH_TIMEOUT_NANOS)
+                                    || (acceptsLowerBound.test(observation.status())
+                                            && observation.elapsedNanos() >= EXACT_LENGTH_TIMEOUT_NANOS)
                             ? new AsyncReader(this, observation.status().getInodeId(), layout, !observation.isExact())
                             : null);
         });

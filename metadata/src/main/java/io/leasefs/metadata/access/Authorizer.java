@@ -42,18 +42,21 @@ final class Authorizer {
 
     TokenEntry authenticateRequest(MetadataState state, MetadataRequest request) throws LeaseFsException {
         TokenEntry token = findToken(state, request.getToken());
+        if (!request.getToken().isEmpty()) {
+            checkNotSuspended(state, token);
+        }
         if (token == null) {
             throw LeaseFsException.create(
                     ErrorCode.UNAUTHENTICATED,
                     "the token is %s",
                     request.getToken().isEmpty() ? "missing or malformed" : "unknown or revoked");
         }
-        checkNotSuspended(state, token);
         return token;
     }
 
-    static void checkNotSuspended(MetadataState state, TokenEntry token) throws LeaseFsException {
-        if (state.getMaintenance().getAreTokensSuspended() && !token.equals(ROOT_TOKEN)) {
+    /** A null {@code token} is unknown. The lost edits may have created it, so it is suspended like the others. */
+    static void checkNotSuspended(MetadataState state, @Nullable TokenEntry token) throws LeaseFsException {
+        if (state.getMaintenance().getAreTokensSuspended() && !ROOT_TOKEN.equals(token)) {
             throw LeaseFsException.create(ErrorCode.UNAUTHENTICATED, "%s", UnauthenticatedException.SUSPENSION_MESSAGE);
         }
     }

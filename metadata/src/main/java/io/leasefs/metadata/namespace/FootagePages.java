@@ -122,8 +122,8 @@ public final class FootagePages {
         if (!file.isOpen() && CaptureSummary.isOutsideRange(file.packedCaptureRun(), fromMillis, toMillis)) {
             return;
         }
-        List<CaptureRun> runs = file.listCaptureRuns();
         long modificationMillis = state.getGrowingFiles().getModificationTimeMillis(file);
+        List<CaptureRun> runs = listRuns(file);
         boolean mayNeedEstimate = runs.stream().allMatch(CaptureRun::getNeedsMarks)
                 && file.flushPoint() > 0
                 && modificationMillis >= fromMillis
@@ -144,6 +144,30 @@ public final class FootagePages {
                     .build();
             page.addFiles(entry);
             pageBytes += entry.getSerializedSize();
+        }
+    }
+
+    /**
+     * Returns runs that cover every capture mark below the flush point. A backup has the flush points of heartbeats, which carry no
+     * runs, so a restored file gets an unread run for each range that its logged runs omit.
+     */
+    public static List<CaptureRun> listRuns(FileInode file) {
+        if (!file.isSalvaging() && !file.isEndUnproven()) {
+            return file.listCaptureRuns();
+        }
+        var runs = new ArrayList<CaptureRun>();
+        for (CaptureRun run : file.listCaptureRuns()) {
+            addUnreadRun(runs, run.getStartOffset(), run.getEndMillis());
+            runs.add(run);
+        }
+        addUnreadRun(runs, file.flushPoint(), file.isOpen() ? Long.MAX_VALUE : file.modificationTimeMillis());
+        return runs;
+    }
+
+    private static void addUnreadRun(List<CaptureRun> runs, long endOffset, long timeMillis) {
+        long startOffset = runs.isEmpty() ? 0 : runs.getLast().getEndOffset();
+        if (startOffset < endOffset) {
+            runs.add(CaptureRuns.createUnreadRun(runs, startOffset, endOffset, timeMillis));
         }
     }
 }

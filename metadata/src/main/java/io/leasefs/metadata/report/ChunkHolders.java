@@ -21,7 +21,7 @@ public final class ChunkHolders {
                         replicas.trackedReplicas().stream()
                                 .filter(replica -> openChunk == null
                                         ? holdsSealedChunk(replica, file.extents(), chunkIndex)
-                                        : holdsOpenChunk(replica, openChunk))
+                                        : holdsOpenChunk(replica, file, openChunk))
                                 .map(TrackedReplica::stream))
                 .filter(holder -> holder.getServer().isMember())
                 .distinct()
@@ -38,6 +38,23 @@ public final class ChunkHolders {
                 .toList();
     }
 
+    /**
+     * Returns the open chunks that must have replicas. For a file in salvage, a lost log may have sealed the unused ones as empty and
+     * deleted them, so a chunk without a holder counts only if no other can hold the flushed bytes.
+     */
+    public static List<AddChunk> listRequiredOpenChunks(ReplicaIndex index, FileInode file) {
+        if (!file.isSalvaging()) {
+            return file.getOpenChunks();
+        }
+        List<AddChunk> heldChunks = file.getOpenChunks().stream()
+                .filter(chunk ->
+                        !listHolders(index, file, chunk.getChunkIndex()).isEmpty())
+                .toList();
+        return heldChunks.isEmpty() && file.flushPoint() > file.extents().getLength()
+                ? file.getOpenChunks().stream().limit(1).toList()
+                : heldChunks;
+    }
+
     /** A replica is not reported while its writer fills it, so until the seal reaches it, its report ends too early. */
     private static boolean holdsSealedChunk(TrackedReplica replica, SealedExtents extents, int chunkIndex) {
         long version = extents.getVersion(chunkIndex);
@@ -47,8 +64,10 @@ public final class ChunkHolders {
                         && replica.report().getHasWriterVersion());
     }
 
-    private static boolean holdsOpenChunk(TrackedReplica replica, AddChunk chunk) {
-        return isIntactAndUnsealed(replica) && replica.report().getPipelineId() == chunk.getPipelineId();
+    /** A lost log may have sealed an open chunk of a file in salvage. */
+    private static boolean holdsOpenChunk(TrackedReplica replica, FileInode file, AddChunk chunk) {
+        return (isIntactAndUnsealed(replica) && replica.report().getPipelineId() == chunk.getPipelineId())
+                || (file.isSalvaging() && replica.getState() == ReplicaState.SEALED);
     }
 
     private static boolean isIntactAndUnsealed(TrackedReplica replica) {

@@ -16,6 +16,7 @@ import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ReplicaDamage;
 import io.leasefs.protocol.wire.ScannedReplica;
+import io.leasefs.protocol.wire.SealedChunk;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -154,6 +155,31 @@ final class LostLease {
         return ranges;
     }
 
+    /** Locates the gapless bytes from {@code startOffset} on for a reader. It finds those of unsealed replicas through their pipelines. */
+    List<SealedChunk> listSealedChunks(long startOffset) {
+        List<SealedChunk> chunks = new ArrayList<>();
+        for (Range<Long> range : divideRange(startOffset, extents.findContiguousEnd(startOffset))) {
+            List<Source> holders = listSources(range).stream()
+                    .filter(source -> source.replica().getIsSealed())
+                    .toList();
+            if (holders.isEmpty()) {
+                continue;
+            }
+            SealedChunk.Builder chunk = SealedChunk.newBuilder()
+                    .setChunkIndex(holders.getFirst().chunkIndex())
+                    .setVersion(holders.getFirst().replica().getVersion())
+                    .setStartOffset(range.lowerEndpoint())
+                    .setEndOffset(range.upperEndpoint());
+            holders.stream()
+                    .filter(source -> source.chunkIndex() == chunk.getChunkIndex()
+                            && source.replica().getVersion() == chunk.getVersion())
+                    .forEach(source ->
+                            chunk.addLocations(source.stream().getServer().getReadEndpoint()));
+            chunks.add(chunk.build());
+        }
+        return chunks;
+    }
+
     /** Returns the replicas whose read errors may hide packets that no other replica supplies. */
     List<Source> listIncompleteScans() {
         return sources.stream()
@@ -170,7 +196,9 @@ final class LostLease {
         int lastChunkIndex = findLastChunkIndex();
         return sources.stream()
                 .filter(source -> hasDamagedTail(source)
-                        ? source.chunkIndex() >= lastChunkIndex && !hasKnownBounds(source)
+                        ? source.chunkIndex() >= lastChunkIndex
+                                && !hasKnownBounds(source)
+                                && !hasIntactEnd(source, endOffset)
                         : source.replica().getIsSealed()
                                 && IntactExtents.toRange(source.replica().getStoredExtent())
                                         .contains(endOffset))
@@ -203,6 +231,22 @@ final class LostLease {
         return tail == ReplicaDamage.Tail.DAMAGED
                 || (tail != ReplicaDamage.Tail.INTACT
                         && sourcesByChunkIndex.get(source.chunkIndex()).size() < Protocols.REPLICA_COUNT);
+    }
+
+    /**
+     * Returns whether an unsealed replica of the unsealed chunk of {@code source} is damaged only before its last packet, which ends
+     * within {@code endOffset}. A scan omits the packets of version 1 that follow damage, so those prove no end.
+     */
+    private boolean hasIntactEnd(Source source, long endOffset) {
+        return !source.replica().getIsSealed()
+                && sourcesByChunkIndex.get(source.chunkIndex()).stream()
+                        .map(Source::replica)
+                        .anyMatch(other -> !other.getIsSealed()
+                                && other.getTail() == ReplicaDamage.Tail.INTACT
+                                && !other.getHasReadError()
+                                && other.getPacketEpoch() != 0
+                                && other.getIntactExtentsCount() > 0
+                                && other.getIntactExtentsList().getLast().getEndOffset() <= endOffset);
     }
 
     /** Returns whether any replica shows where the chunk of {@code source} ends. An unsealed one that ends before a sealed one may be rolled back. */

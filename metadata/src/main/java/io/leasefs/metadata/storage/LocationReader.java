@@ -71,7 +71,7 @@ public final class LocationReader {
                 addChunk(health, ChunkHolders.listPresumedHolders(replicas, file, chunkIndex));
             }
         }
-        for (AddChunk chunk : file.getOpenChunks()) {
+        for (AddChunk chunk : ChunkHolders.listRequiredOpenChunks(replicas, file)) {
             addChunk(health, ChunkHolders.listPresumedHolders(replicas, file, chunk.getChunkIndex()));
         }
         return health.build();

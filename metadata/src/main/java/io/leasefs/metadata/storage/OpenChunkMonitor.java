@@ -83,13 +83,17 @@ final class OpenChunkMonitor {
                 file.getOpenChunks().stream().filter(this::isConcentrated).toList();
         evictor.visitChunks(concentratedChunks);
         if (!concentratedChunks.isEmpty() || !scope.replicas().hasAllOpenReplicas(file)) {
-            file.getOpenChunks().forEach(chunk -> visitChunk(file, chunk));
+            ChunkHolders.listRequiredOpenChunks(scope.replicas(), file).forEach(chunk -> visitChunk(file, chunk));
         }
     }
 
     private void visitChunk(FileInode file, AddChunk chunk) {
         int replicaCount = ChunkHolders.listHolders(scope.replicas(), file, chunk.getChunkIndex())
                 .size();
+        if (replicaCount == 0 && file.isSalvaging()) {
+            // The salvage reports these bytes as missing, or names the servers that it waits for.
+            return;
+        }
         if (replicaCount < Protocols.REPLICA_COUNT || isConcentrated(chunk)) {
             var chunkId = new ChunkId(file.id(), chunk.getChunkIndex());
             Shortage previous = shortages.get(chunkId);

@@ -60,6 +60,31 @@ class DamagedRestoreTest extends RestoreFixture {
     }
 
     @Test
+    void mergesUnsealedReplicasOfWhichOneIsDamagedInItsLastPacket() throws IOException {
+        startCluster(1, OPTIONS.withServerCounts(1, 3));
+        writer = writerClient.createFile(PATH);
+        flushBytes(1000);
+        ByteString backup = cluster.takeBackup();
+        for (int index = 0; index < 3; index++) {
+            flushBytes(1000);
+        }
+        List<SimulatedChunkServer> pipeline = cluster.getPipeline(PATH);
+        // A later journal record proves that the last packet was synced.
+        writerClient.writeFile("/later", cluster.generateBytes(100));
+        cluster.getMetadataServers().forEach(SimulatedNode::crashProcess);
+        writerClient.crashProcess();
+        for (int index = 0; index < 3; index++) {
+            pipeline.get(index).crashProcess();
+            flipBit(pipeline.get(index), 1000 * (index + 1));
+            pipeline.get(index).startProcess();
+        }
+
+        restoreBackup(backup);
+
+        assertThat(client.readFile(PATH)).isEqualTo(writtenBytes);
+    }
+
+    @Test
     void waitsIfTheLastPacketOfEverySealedReplicaIsDamaged() throws IOException {
         startRecording(1);
         flushBytes(1000);

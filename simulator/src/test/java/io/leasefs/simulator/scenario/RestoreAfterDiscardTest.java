@@ -41,6 +41,32 @@ class RestoreAfterDiscardTest extends RestoreFixture {
         cluster.waitUntil(() -> cluster.isFullyReplicated(PATH));
     }
 
+    /** A decommission gives the sealed extent three other replicas long before the salvage reads the tail. */
+    @Test
+    void keepsUncutTailWhileTheSalvageWaits() throws IOException {
+        SimulatedChunkServer survivor = startRecordingWithHeldAcknowledgements().getLast();
+        flushBytes(100);
+        runForSeconds(2);
+        ByteString backup = requestBackup();
+        var chunkId = new ChunkId(cluster.getFile(PATH).id(), 0);
+        deleteFileWithoutServer(survivor);
+        startRestore(backup);
+        cluster.getChunkServers().stream()
+                .filter(server -> !server.equals(survivor))
+                .findFirst()
+                .orElseThrow()
+                .crashProcess();
+        runAdminCommand(AdminRequest.newBuilder()
+                .setDecommissionServerName(survivor.getHost().getName()));
+        runForSeconds(60);
+        assertThat(cluster.listSealedReplicaHolders(chunkId)).hasSize(3);
+        assertThat(cluster.isFileClosed(PATH)).isFalse();
+
+        skipAbsentServers();
+
+        assertThat(readRecoveredFile()).isEqualTo(writtenBytes);
+    }
+
     @Test
     void keepsUncutHeadThatIsLastCopyOfDeletedChunk() throws IOException {
         startRecordingWithHeldAcknowledgements();
@@ -149,13 +175,17 @@ class RestoreAfterDiscardTest extends RestoreFixture {
 
     /** Deletes the file from all servers but {@code survivor}, and restores {@code backup}. */
     private void restoreAfterDeletion(ByteString backup, SimulatedChunkServer survivor) throws IOException {
+        deleteFileWithoutServer(survivor);
+        restoreBackup(backup);
+    }
+
+    private void deleteFileWithoutServer(SimulatedChunkServer survivor) throws IOException {
         survivor.crashProcess();
         cluster.waitForResult(cluster.createClient().getAsyncClient().deletePathPermanently(PATH, false));
         runForSeconds(10);
         cluster.getNetwork().removeRules();
         cluster.getMetadataServers().forEach(SimulatedNode::crashProcess);
         survivor.startProcess();
-        restoreBackup(backup);
     }
 
     private byte[] readRange(int startOffset, int endOffset) throws IOException {

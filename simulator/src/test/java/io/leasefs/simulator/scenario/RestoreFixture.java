@@ -183,9 +183,17 @@ abstract class RestoreFixture {
 
     void restoreWithoutAbsentServers(ByteString backup) throws IOException {
         startRestore(backup);
-        runAdminCommand(AdminRequest.newBuilder().setSkipAbsentSalvageServers(Empty.getDefaultInstance()));
+        skipAbsentServers();
         waitForSalvage();
         runForSeconds(15);
+    }
+
+    void skipAbsentServers() throws IOException {
+        runAdminCommand(AdminRequest.newBuilder().setSkipAbsentSalvageServers(Empty.getDefaultInstance()));
+    }
+
+    MetadataResponse sendRequest(MetadataRequest.Builder request) throws IOException {
+        return cluster.waitForResult(new DirectConnection(cluster, cluster.waitForLeader()).sendRequest(request));
     }
 
     /** Returns once the restored state is served. */
