@@ -9,6 +9,8 @@
 **Fix.** Both loops follow parent ids, with constant work per directory, through `Namespace.removeEmptyDirectory`. The date pattern sees only the last four names. Logs of
 version 8 replay to the same state, also in linear time. The quota listing, the admin commands and the change feed now answer an unexpected exception with a failure, as other reads do.
 
-**Cost.** None. An edit of a file still costs time in proportion to its depth, which renames can raise beyond the 2,048 levels of a path.
+Every edit of a file still walks to the root, and renames could nest millions of directories. From log version 9, `TreeHeights` therefore refuses a move or restore that makes a tree deeper than 4,096 levels.
 
-**Tests.** `DirectoryRemovalTest`, which counts allocated bytes per directory, and `ChangeWatchersTest`.
+**Cost.** That limit, and up to 32 bytes per directory. A deeper tree from an earlier release stays, and can be moved at its depth.
+
+**Tests.** `DirectoryRemovalTest`, which counts allocated bytes per directory, `TreeDepthTest` and `ChangeWatchersTest`.

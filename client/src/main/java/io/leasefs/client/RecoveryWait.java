@@ -4,6 +4,7 @@ import io.leasefs.client.metadata.MetadataClient;
 import io.leasefs.client.runtime.Backoff;
 import io.leasefs.client.runtime.ClientLoop;
 import io.leasefs.client.runtime.Deadline;
+import io.leasefs.client.runtime.Failures;
 import io.leasefs.protocol.config.Units;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ErrorCode;
@@ -40,7 +41,7 @@ final class RecoveryWait implements ClientLoop.Operation {
                 loop.getEventLoop(),
                 timeout.toNanos(),
                 () -> fail(LeaseFsException.create(
-                        ErrorCode.TIMEOUT,
+                        ErrorCode.OUTCOME_UNKNOWN,
                         "%s is still in recovery after %s; \"leasefs admin status\" shows what the recovery waits for",
                         path,
                         Units.formatDuration(timeout))));
@@ -48,12 +49,13 @@ final class RecoveryWait implements ClientLoop.Operation {
 
     /** The length leaves out what later writers have appended. */
     static CompletableFuture<InodeStatus> fetchStatus(MetadataClient metadata, RecoveryTicket ticket) {
-        return metadata.callLeader(MetadataRequest.newBuilder()
-                        .setListChunks(ListChunks.newBuilder()
-                                .setFileId(ticket.getFileId())
-                                .setMaxChunkCount(1)
-                                .setIsStatusOnly(true)
-                                .setLengthEpoch(ticket.getEpoch())))
+        CompletableFuture<MetadataResponse> response = metadata.callLeader(MetadataRequest.newBuilder()
+                .setListChunks(ListChunks.newBuilder()
+                        .setFileId(ticket.getFileId())
+                        .setMaxChunkCount(1)
+                        .setIsStatusOnly(true)
+                        .setLengthEpoch(ticket.getEpoch())));
+        return Failures.convertTimeout(response, "the lease was revoked")
                 .thenApply(MetadataResponse::getChunkList)
                 .thenApply(list -> list.hasLengthAtEpoch()
                         ? list.getStatus().toBuilder()

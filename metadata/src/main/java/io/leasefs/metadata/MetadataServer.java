@@ -86,6 +86,7 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
     private final AuditLog auditLog;
     private final TokenConnectionLimit connectionLimit;
     private final Auditor auditor;
+    private final RequestScheduler scheduler;
     private final Set<ClientConnection> refusedConnections = new LinkedHashSet<>();
     private final ReportAcceptor reportAcceptor =
             new ReportAcceptor(connection -> getStorage().acceptConnection(connection));
@@ -110,6 +111,7 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
         this.auditor = new Auditor(auditLog, loop::getWallClockMillis, loop);
         this.loop = loop;
         this.nodeRegistry = new NodeRegistry(loop);
+        this.scheduler = new RequestScheduler(loop, () -> leader != null && leader.isEditQueueLong());
         this.workerPool = workerPool;
         this.network = network;
         this.editLog = editLog;
@@ -130,7 +132,6 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
     /** Accepts clients and chunk servers. Must be called on the loop. */
     public void start() {
         var membershipAnnouncer = new MembershipAnnouncer(loop, editLog);
-        var scheduler = new RequestScheduler(loop, () -> leader != null && leader.isEditQueueLong());
         network.listen(
                 Protocols.METADATA,
                 () -> loop,
@@ -169,7 +170,7 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
     public void onLeaderStart(long term) {
         onLeaderStop();
         LOG.info("Leading in term {} from index {}", term, state.getAppliedIndex());
-        leader = new Leader(term, loop, editLog, settings, state, getStorage());
+        leader = new Leader(term, loop, editLog, settings, state, getStorage(), scheduler);
         leader.start();
         reportAcceptor.resumeAccepting();
         refusedConnections.forEach(connection -> connection.announceElection(term));

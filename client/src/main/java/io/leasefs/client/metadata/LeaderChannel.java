@@ -171,7 +171,9 @@ final class LeaderChannel implements MetadataPeer.Listener {
             leader = peer;
             leaderFoundNanos = clock.getNanos();
             standbyStartNanos = loop.getNanoTime() + renewalIntervalNanos;
-            calls.forEach(call -> sendCall(peer, call));
+            // The leader may stop reading within a burst of edits.
+            calls.stream().filter(MetadataCall::isRenewal).forEach(call -> sendCall(peer, call));
+            calls.stream().filter(call -> !call.isRenewal()).forEach(call -> sendCall(peer, call));
             if (tickTimer == null) {
                 disconnectFollowers();
             }

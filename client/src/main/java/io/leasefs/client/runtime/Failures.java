@@ -2,6 +2,7 @@ package io.leasefs.client.runtime;
 
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ErrorCode;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
 /** Creates and unwraps the failures of the client's futures. */
@@ -10,6 +11,18 @@ public final class Failures {
 
     public static LeaseFsException createClientClosed() {
         return LeaseFsException.create(ErrorCode.UNAVAILABLE, "the client is closed");
+    }
+
+    /** Returns {@code step} of an operation that has had an effect already, which {@code TIMEOUT} would deny. */
+    public static <T> CompletableFuture<T> convertTimeout(CompletableFuture<T> step, String effect) {
+        return step.exceptionallyCompose(error -> {
+            LeaseFsException cause = unwrapError(error);
+            return CompletableFuture.failedFuture(
+                    cause.getCode() == ErrorCode.TIMEOUT
+                            ? LeaseFsException.create(
+                                    ErrorCode.OUTCOME_UNKNOWN, "%s, and then %s", effect, cause.getMessage())
+                            : cause);
+        });
     }
 
     /** Returns the exception behind the error that a future's callback received. */

@@ -5,17 +5,22 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.leasefs.metadata.log.EditBatcher;
 import io.leasefs.metadata.namespace.SessionTable;
 import io.leasefs.metadata.wire.Edit;
+import io.leasefs.protocol.runtime.Connection;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Ends the sessions that stay silent for a lease timeout of lease clock time. Renewals are not logged, so each term
  * starts by giving every session a full period. Expiry only decides when to fence; no promise depends on it.
+ *
+ * <p>A session is not silent while the leader leaves its connection unread, because a renewal may be waiting there.
  *
  * <p>A client renews by the timeout that its session was granted, so a lower setting applies only to new sessions.
  *
@@ -46,10 +51,21 @@ public final class SessionMonitor {
     /** The sessions that were renewed at the clock reading {@code renewalTickNanos}. */
     private LongOpenHashSet renewedSessionIds = new LongOpenHashSet();
 
+    /** The connection of each session's last request. */
+    private final Long2ObjectOpenHashMap<Connection<?>> connectionsBySessionId = new Long2ObjectOpenHashMap<>();
+
+    private final Predicate<Connection<?>> wasThrottled;
     private long renewalTickNanos;
     private long expiryStartNanos;
 
-    public SessionMonitor(SessionTable sessions, LeaseClock clock, EditBatcher editBatcher, Duration leaseTimeout) {
+    /** @param wasThrottled tells whether the leader has recently left requests of a connection unread */
+    public SessionMonitor(
+            SessionTable sessions,
+            LeaseClock clock,
+            EditBatcher editBatcher,
+            Duration leaseTimeout,
+            Predicate<Connection<?>> wasThrottled) {
+        this.wasThrottled = wasThrottled;
         this.sessions = sessions;
         this.clock = clock;
         this.editBatcher = editBatcher;
@@ -61,7 +77,10 @@ public final class SessionMonitor {
     }
 
     /** Renews a session whose own client has reached this leader. */
-    public void recordRequest(long sessionId) {
+    public void recordRequest(long sessionId, Connection<?> connection) {
+        if (sessions.hasSession(sessionId)) {
+            connectionsBySessionId.put(sessionId, connection);
+        }
         searchingSessionIds.remove(sessionId);
         renewSession(sessionId);
     }
@@ -131,7 +150,10 @@ public final class SessionMonitor {
             long sessionId = deadlinesBySessionId.firstLongKey();
             deadlinesBySessionId.removeFirstLong();
             searchingSessionIds.remove(sessionId);
-            if (sessions.hasSession(sessionId)) {
+            Connection<?> connection = connectionsBySessionId.remove(sessionId);
+            if (connection != null && wasThrottled.test(connection)) {
+                recordRequest(sessionId, connection);
+            } else if (sessions.hasSession(sessionId)) {
                 expiredCount++;
                 editBatcher.proposeEdit(
                         Edit.newBuilder().setEndSessionId(sessionId).build(),

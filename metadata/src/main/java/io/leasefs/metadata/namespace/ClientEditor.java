@@ -55,6 +55,7 @@ final class ClientEditor {
             response =
                     MetadataResponse.newBuilder().setFailure(error.getFailure()).build();
         }
+        namespace.getHeights().propagateChanges();
         observer.onEditApplied(
                 editIndex,
                 edit.getClientEdit(),

@@ -26,6 +26,11 @@ public final class DirectoryIndex {
     /** Like the index, it is shared by all versions of the directory. */
     final TreeUsage usage = new TreeUsage();
 
+    /** These two belong to {@link TreeHeights}. The parent counts the directory at this height, and the array is sorted. */
+    int height = 1;
+
+    long[] subdirectoryHeights = LongArrays.EMPTY_ARRAY;
+
     private Node root = new Leaf();
 
     public boolean isEmpty() {

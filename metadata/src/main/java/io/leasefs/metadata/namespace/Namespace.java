@@ -40,6 +40,7 @@ public final class Namespace {
     private final RefusedCreations refusedCreations = new RefusedCreations(this);
     private final MultipartUploads multipartUploads = new MultipartUploads(this);
     private final Quotas quotas = new Quotas(this);
+    private final TreeHeights heights = new TreeHeights(this);
     private final ChangeLog changeLog = new ChangeLog(this);
     private final IdAllocator idAllocator;
     private final StateListener listener;
@@ -123,14 +124,19 @@ public final class Namespace {
         return quotas;
     }
 
+    TreeHeights getHeights() {
+        return heights;
+    }
+
     public ChangeLog getChangeLog() {
         return changeLog;
     }
 
-    /** Starts to keep the usage of directories and the change feed in step with the inodes, once all are loaded. */
+    /** Starts to keep the usage and heights of directories and the change feed in step with the inodes, once all are loaded. */
     void startObserving() {
         inodes.setObserver((before, after) -> {
             quotas.onInodeChanged(before, after);
+            heights.onInodeChanged(before, after);
             if (logFormatVersion >= LogFormat.VERSION_8) {
                 changeLog.onInodeChanged(before, after);
             }
@@ -269,6 +275,7 @@ public final class Namespace {
     long getEstimatedHeapBytes() {
         return inodes.getEstimatedHeapBytes()
                 + trash.getEstimatedHeapBytes()
+                + heights.getEstimatedHeapBytes()
                 + holds.getEstimatedHeapBytes()
                 + policyCounts.getEstimatedHeapBytes();
     }

@@ -95,6 +95,7 @@ final class NamespaceLoader {
                 namespace.getDirectory(directory.parentId()).getUsage().addInode(directory, 1);
             }
             namespace.getQuotas().loadDirectory(directory);
+            namespace.getHeights().loadDirectory(directory);
         }
         namespace.startObserving();
         for (long id = 0; (id = namespace.findPolicyDirectoryIdAfter(id)) != 0; ) {

@@ -62,6 +62,7 @@ final class PathEditor {
                 throw LeaseFsException.create(NOT_DIRECTORY, "%s is not a directory", targetPath);
             }
         }
+        namespace.getHeights().checkMove(source, sourcePath, targetPath);
         namespace.getQuotas().checkMove(source, targetPath, target.inode());
         if (target.inode() != null) {
             deletePath(targetPath, false, DeletionCause.OVERWRITTEN, timeMillis);

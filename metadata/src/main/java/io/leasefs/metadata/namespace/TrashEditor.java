@@ -73,7 +73,10 @@ public final class TrashEditor {
                     request.getEntryId() == 0 ? "" : " with id " + request.getEntryId(),
                     path);
         }
-        namespace.linkInode(namespace.getInode(entry.contentId()), FilePath.parse(request.getTargetPath()), timeMillis);
+        Inode content = namespace.getInode(entry.contentId());
+        FilePath targetPath = FilePath.parse(request.getTargetPath());
+        namespace.getHeights().checkMove(content, path, targetPath);
+        namespace.linkInode(content, targetPath, timeMillis);
         namespace.removeTrashEntry(entry);
         // Otherwise a file that had expired would expire again at once.
         if (namespace.getInode(entry.contentId()) instanceof FileInode file) {

@@ -34,6 +34,7 @@ public final class ClientConnection implements ConnectionListener<MetadataReques
     private final Set<ClientConnection> refusedConnections;
     private final MembershipAnnouncer membershipAnnouncer;
     private final Runnable closeListener;
+    private final RequestScheduler scheduler;
     private final RequestScheduler.Share share;
     private final Queue<MetadataRequest> queuedPageCalls = new ArrayDeque<>();
     private Membership announcedMembership = Membership.getDefaultInstance();
@@ -42,6 +43,8 @@ public final class ClientConnection implements ConnectionListener<MetadataReques
     private int runningPageCallCount;
     private boolean isStartingPageCalls;
     private boolean isReadEnabled = true;
+    private boolean isThrottled;
+    private boolean isClosed;
 
     /**
      * Creates the listener of {@code connection}.
@@ -62,6 +65,7 @@ public final class ClientConnection implements ConnectionListener<MetadataReques
         this.refusedConnections = refusedConnections;
         this.membershipAnnouncer = membershipAnnouncer;
         this.closeListener = closeListener;
+        this.scheduler = scheduler;
         share = scheduler.new Share(this::updateReadState);
         this.requestHandler = requestHandler;
     }
@@ -119,6 +123,8 @@ public final class ClientConnection implements ConnectionListener<MetadataReques
     /** A session outlives its connections, and the connection drops the responses of the pending calls. */
     @Override
     public void onClose(Failure cause) {
+        isClosed = true;
+        setThrottled(false);
         queuedPageCalls.clear();
         refusedConnections.remove(this);
         membershipAnnouncer.removeConnection(this);
@@ -195,9 +201,18 @@ public final class ClientConnection implements ConnectionListener<MetadataReques
     private void updateReadState() {
         boolean shouldRead =
                 pendingCallCount < MAX_PENDING_CALLS && share.mayRead(pendingEditCount) && connection.isWritable();
+        // A client that does not read its responses may be dead.
+        setThrottled(!shouldRead && connection.isWritable() && !isClosed);
         if (shouldRead != isReadEnabled) {
             isReadEnabled = shouldRead;
             connection.setReadEnabled(shouldRead);
+        }
+    }
+
+    private void setThrottled(boolean isNowThrottled) {
+        if (isNowThrottled != isThrottled) {
+            isThrottled = isNowThrottled;
+            scheduler.setThrottled(connection, isThrottled);
         }
     }
 }

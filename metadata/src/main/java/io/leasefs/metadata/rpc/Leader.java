@@ -62,7 +62,8 @@ public final class Leader implements LeaderContext {
             EditLog editLog,
             MetadataSettings settings,
             MetadataState state,
-            StorageManager storage) {
+            StorageManager storage,
+            RequestScheduler scheduler) {
         this.term = term;
         this.state = state;
         this.storage = storage;
@@ -78,7 +79,13 @@ public final class Leader implements LeaderContext {
         allocations = new AllocationQueue(loop, editBatcher::hasBacklog);
         readBatcher = new ReadBatcher(loop, editLog);
         leaseClock = new LeaseClock(loop, readBatcher);
-        sessionMonitor = new SessionMonitor(state.getSessions(), leaseClock, editBatcher, settings.leaseTimeout());
+        sessionMonitor = new SessionMonitor(
+                state.getSessions(),
+                leaseClock,
+                editBatcher,
+                settings.leaseTimeout(),
+                connection -> scheduler.wasThrottled(
+                        connection, settings.leaseTimeout().toNanos()));
         var epochSteps = new EpochSteps(state, editBatcher, loop.getRandom());
         var heapLimits = new HeapLimits(Runtime.getRuntime().maxMemory());
         // An eviction frees no space while replicas cannot be deleted, so each round would see the same shortage.

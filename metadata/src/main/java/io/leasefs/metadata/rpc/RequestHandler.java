@@ -97,6 +97,7 @@ final class RequestHandler {
             case PING -> callback.accept(pingResponse);
             case EDIT ->
                 proposeClientEdit(
+                        connection,
                         removeUnloggableHint(request.getEdit()),
                         response -> callback.accept(addFirstPipeline(request, response)));
             case OPEN_SESSION -> openSession(request.getToken(), callback);
@@ -198,7 +199,7 @@ final class RequestHandler {
     }
 
     private void renewSession(long sessionId, Caller caller) {
-        sessionMonitor.recordRequest(sessionId);
+        sessionMonitor.recordRequest(sessionId, caller.connection());
         if (sessionMonitor.canConfirmRenewal(sessionId)) {
             caller.callback().accept(Responses.SUCCESS);
             return;
@@ -274,7 +275,7 @@ final class RequestHandler {
         }
     }
 
-    private void proposeClientEdit(EditRequest request, Consumer<MetadataResponse> callback) {
+    private void proposeClientEdit(Connection<?> connection, EditRequest request, Consumer<MetadataResponse> callback) {
         MetadataResponse validation = Responses.computeResponse(() -> {
             EditValidator.validateEdit(request);
             return Responses.SUCCESS;
@@ -283,7 +284,7 @@ final class RequestHandler {
             callback.accept(validation);
             return;
         }
-        sessionMonitor.recordRequest(request.getSessionId());
+        sessionMonitor.recordRequest(request.getSessionId(), connection);
         epochSteps.proposeClientEdit(
                 request,
                 response -> answerAfterFences(

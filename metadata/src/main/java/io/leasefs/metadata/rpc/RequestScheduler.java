@@ -1,7 +1,10 @@
 package io.leasefs.metadata.rpc;
 
+import com.google.common.collect.MapMaker;
+import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.EventLoop;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.BooleanSupplier;
 
@@ -24,6 +27,11 @@ public final class RequestScheduler {
     private final EventLoop loop;
     private final BooleanSupplier isEditQueueLong;
     private final SequencedSet<Share> suspendedShares = new LinkedHashSet<>();
+
+    /** For each connection that has not been read because of its pending calls: when that ended, or the maximum while it lasts. */
+    private final Map<Connection<?>, Long> throttleEndNanosByConnection =
+            new MapMaker().weakKeys().makeMap();
+
     private long turnNumber;
     private int turnRequestCount;
     private boolean isTurnEndScheduled;
@@ -31,6 +39,15 @@ public final class RequestScheduler {
     public RequestScheduler(EventLoop loop, BooleanSupplier isEditQueueLong) {
         this.isEditQueueLong = isEditQueueLong;
         this.loop = loop;
+    }
+
+    /** Returns whether requests of {@code connection} may have stayed unread within the last {@code periodNanos}. */
+    public boolean wasThrottled(Connection<?> connection, long periodNanos) {
+        return throttleEndNanosByConnection.getOrDefault(connection, Long.MIN_VALUE) > loop.getNanoTime() - periodNanos;
+    }
+
+    void setThrottled(Connection<?> connection, boolean isThrottled) {
+        throttleEndNanosByConnection.put(connection, isThrottled ? Long.MAX_VALUE : loop.getNanoTime());
     }
 
     /** The requests of one connection. */

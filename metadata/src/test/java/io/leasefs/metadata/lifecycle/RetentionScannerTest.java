@@ -2,6 +2,7 @@ package io.leasefs.metadata.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leasefs.metadata.namespace.LogFormat;
 import io.leasefs.metadata.namespace.Namespace;
 import io.leasefs.metadata.namespace.StateDriver;
 import io.leasefs.protocol.wire.EditRequest;
@@ -18,11 +19,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RetentionScannerTest {
     private static final int FILE_COUNT = 200;
 
-    /** Each rename moves the files 2,001 levels deeper. */
+    /** Each rename moves the files 2,001 levels deeper, which only version 8 permits so often. */
     @ParameterizedTest
     @CsvSource({"0, 200", "50, 3"})
     void expiresFewerFilesPerEditTheDeeperTheyAre(int renameCount, int expectedMaxBatchSize) throws IOException {
-        var driver = new StateDriver();
+        var driver = new StateDriver(LogFormat.VERSION_8);
         for (int index = 0; index < FILE_COUNT; index++) {
             driver.closeFile(driver.createFile("/0/" + index, 0), 0);
         }

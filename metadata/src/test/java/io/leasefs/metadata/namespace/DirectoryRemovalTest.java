@@ -54,7 +54,6 @@ class DirectoryRemovalTest {
     @ParameterizedTest
     @ValueSource(ints = {LogFormat.VERSION_8, LogFormat.VERSION_9})
     void expiresFileBelowNestedDatesWithLinearWork(int version) throws IOException {
-        driver.setFormatVersion(version);
         String chain = "/2027-01".repeat(250);
         int renameCount = 20;
         long fileId = createFile("/0/2027-01/file");
@@ -68,6 +67,7 @@ class DirectoryRemovalTest {
                             .setSourcePath("/" + (index - 1) + "/2027-01")
                             .setTargetPath("/" + index + chain + "/2027-01")));
         }
+        driver.setFormatVersion(version);
         expireFiles(createFile("/warm-up/2027-01/file"));
 
         long startBytes = getAllocatedBytes();

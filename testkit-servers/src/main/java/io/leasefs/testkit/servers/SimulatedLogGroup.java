@@ -45,6 +45,7 @@ public final class SimulatedLogGroup {
     private long term;
     private long electionTimeNanos;
     private boolean isCommitScheduled;
+    private boolean areCommitsStalled;
     private long maxCommitDelayNanos = 3_000_000;
     private double proposalLossProbability;
     private int imageInterval = 50;
@@ -73,6 +74,11 @@ public final class SimulatedLogGroup {
 
     public long getCommitIndex() {
         return committedEntries.size();
+    }
+
+    /** Stops the commits while read barriers still succeed, as hung disks do. */
+    public void setCommitsStalled(boolean isStalled) {
+        areCommitsStalled = isStalled;
     }
 
     public void setMaxCommitDelay(Duration delay) {
@@ -237,7 +243,7 @@ public final class SimulatedLogGroup {
     }
 
     private void scheduleCommit() {
-        if (isCommitScheduled || proposals.isEmpty()) {
+        if (isCommitScheduled || areCommitsStalled || proposals.isEmpty()) {
             return;
         }
         isCommitScheduled = true;

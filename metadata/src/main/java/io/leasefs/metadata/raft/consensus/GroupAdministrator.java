@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,14 @@ final class GroupAdministrator {
     private final PeerTransport transport;
     private final Supplier<ProbeResponse> ownState;
     private volatile long transferDeadlineNanos = System.nanoTime();
+
+    /** One attempt, in which several successors may compete, each on its own thread. */
+    static final class Transfer {
+        private final AtomicBoolean isDecided = new AtomicBoolean();
+
+        /** Guarded by the administrator. */
+        private boolean isStarted;
+    }
 
     GroupAdministrator(String address, NodeImpl node, PeerTransport transport, Supplier<ProbeResponse> ownState) {
         this.address = address;
@@ -56,6 +65,10 @@ final class GroupAdministrator {
      * this member's leadership in the same term.
      */
     void transferLeadership(String successor) throws LeaseFsException {
+        transferLeadership(successor, new Transfer());
+    }
+
+    void transferLeadership(String successor, Transfer transfer) throws LeaseFsException {
         ProbeResponse leaderState = ownState.get();
         List<String> members = leaderState.getMembership().getAddressesList();
         if (!members.contains(successor)) {
@@ -71,11 +84,14 @@ final class GroupAdministrator {
         if (successorState.getHasStalledImages()) {
             throw LeaseFsException.create(UNAVAILABLE, "metadata server %s cannot store an image", successor);
         }
-        startTransfer();
-        while (probeVerifiedPeer(successor).getLastLogIndex() < ownState.get().getLastLogIndex()) {
-            if (!isTransferring()) {
+        startTransfer(transfer);
+        while (!isCaughtUp(probeVerifiedPeer(successor))) {
+            if (!isTransferring() || transfer.isDecided.get()) {
                 throw LeaseFsException.create(UNAVAILABLE, "the log of metadata server %s is behind", successor);
             }
+        }
+        if (transfer.isDecided.getAndSet(true)) {
+            throw LeaseFsException.create(UNAVAILABLE, "another member has caught up before %s", successor);
         }
         TimeoutNowRequest request = TimeoutNowRequest.newBuilder()
                 .setGroupId(node.getGroupId())
@@ -194,10 +210,22 @@ final class GroupAdministrator {
         }
     }
 
-    private synchronized void startTransfer() throws LeaseFsException {
+    /** In the first half of a transfer only synced entries count, so that a member with a slow disk is the last choice. */
+    private boolean isCaughtUp(ProbeResponse successor) {
+        boolean needsSync = successor.hasSyncedLogIndex()
+                && transferDeadlineNanos - System.nanoTime() > TRANSFER_TIMEOUT.toNanos() / 2;
+        return (needsSync ? successor.getSyncedLogIndex() : successor.getLastLogIndex())
+                >= ownState.get().getLastLogIndex();
+    }
+
+    private synchronized void startTransfer(Transfer transfer) throws LeaseFsException {
+        if (transfer.isStarted) {
+            return;
+        }
         if (isTransferring()) {
             throw LeaseFsException.create(UNAVAILABLE, "another transfer of the leadership is in progress");
         }
+        transfer.isStarted = true;
         transferDeadlineNanos = System.nanoTime() + TRANSFER_TIMEOUT.toNanos();
     }
 

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,6 +43,7 @@ final class LeadershipMonitor implements AutoCloseable {
 
     private final MemberContext context;
     private final ServiceMonitor serviceMonitor;
+    private final BooleanSupplier isBallotProgressing;
     private final MemberNode node;
     private final StoredState state;
     private final StateMachineBridge bridge;
@@ -64,7 +66,9 @@ final class LeadershipMonitor implements AutoCloseable {
             AdmissionControl admissionControl,
             GroupAdministrator administrator,
             SlowLinkDetector slowLinkDetector,
-            ServiceMonitor serviceMonitor) {
+            ServiceMonitor serviceMonitor,
+            BooleanSupplier isBallotProgressing) {
+        this.isBallotProgressing = isBallotProgressing;
         this.serviceMonitor = serviceMonitor;
         this.slowLinkDetector = slowLinkDetector;
         this.context = context;
@@ -109,20 +113,19 @@ final class LeadershipMonitor implements AutoCloseable {
     private void checkLeadership(List<String> memberAddresses) {
         try {
             long nowMillis = Utils.monotonicMs();
-            boolean isDiskSlow = slowDiskDetector.checkLag(
-                    node.getCommitIndex(),
-                    Math.max(
-                            state.getLog().getLastLogIndex(),
-                            state.getImageStore().getLastSnapshotIndex()),
-                    nowMillis);
+            boolean isDiskSlow = slowDiskDetector.checkLag(node.getCommitIndex(), state.getSyncedIndex(), nowMillis);
             String reason = findStorageProblem(isDiskSlow);
+            if (isBallotProgressing.getAsBoolean()) {
+                node.extendBallot();
+            }
             if (!node.isLeader(false)) {
                 watchdog.checkSilence(state.getTerm(), node.getLastContactMillis(), nowMillis);
             } else if (bridge.isLeader() && nowMillis >= nextHandoverMillis && reason != null) {
                 nextHandoverMillis = nowMillis + HANDOVER_INTERVAL_MILLIS;
+                var transfer = new GroupAdministrator.Transfer();
                 memberAddresses.stream()
                         .filter(peer -> !peer.equals(context.address()))
-                        .forEach(peer -> Thread.startVirtualThread(() -> tryHandOver(peer, reason)));
+                        .forEach(peer -> Thread.startVirtualThread(() -> tryHandOver(peer, transfer, reason)));
             } else if (!bridge.isLeader() && hasBacklog()) {
                 checkReplay(memberAddresses, nowMillis);
             } else if (linkCheck.isDone()
@@ -166,7 +169,7 @@ final class LeadershipMonitor implements AutoCloseable {
             serviceMonitor.checkFollowers(followerAddresses, bridge.getAppliedIndex(), (peer, reason) -> {
                 if (isHandoverDue) {
                     nextHandoverMillis = Utils.monotonicMs() + HANDOVER_INTERVAL_MILLIS;
-                    Thread.startVirtualThread(() -> tryHandOver(peer, reason));
+                    Thread.startVirtualThread(() -> tryHandOver(peer, new GroupAdministrator.Transfer(), reason));
                 }
             });
         } catch (RuntimeException | Error e) {
@@ -187,17 +190,19 @@ final class LeadershipMonitor implements AutoCloseable {
                         peer -> {
                             if (peer != null && hasBacklog() && Utils.monotonicMs() >= nextHandoverMillis) {
                                 nextHandoverMillis = Utils.monotonicMs() + HANDOVER_INTERVAL_MILLIS;
-                                Thread.startVirtualThread(
-                                        () -> tryHandOver(peer, "replay is behind that of a follower"));
+                                Thread.startVirtualThread(() -> tryHandOver(
+                                        peer,
+                                        new GroupAdministrator.Transfer(),
+                                        "replay is behind that of a follower"));
                             }
                         },
                         thread);
     }
 
-    /** The first peer that answers and can store its log and images gets the leadership. */
-    private void tryHandOver(String peer, String reason) {
+    /** The first peer of {@code transfer} that has caught up, and can store its log and images, gets the leadership. */
+    private void tryHandOver(String peer, GroupAdministrator.Transfer transfer, String reason) {
         try {
-            administrator.transferLeadership(peer);
+            administrator.transferLeadership(peer, transfer);
             logger.warn("The {}; handing leadership to {}", reason, peer);
         } catch (LeaseFsException error) {
             logger.debug("Cannot hand leadership to {}: {}", peer, error.getMessage());

@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.google.common.collect.Maps;
 import com.google.protobuf.Message;
 import io.leasefs.metadata.raft.MemberContext;
@@ -19,7 +20,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -36,6 +39,8 @@ final class PeerTransport implements AutoCloseable {
     private final PreVoteArbiter arbiter;
     private final Function<String, PeerChannel> channelFactory;
     private final Map<String, PeerChannel> channelsByAddress = new HashMap<>();
+    private final Map<String, Long> preVoteTermsByAddress = new ConcurrentHashMap<>();
+    private final AtomicInteger awaitedVoteCount = new AtomicInteger();
     private volatile BooleanSupplier isCandidacyDeferred = () -> false;
     private boolean isClosed;
 
@@ -103,18 +108,33 @@ final class PeerTransport implements AutoCloseable {
             return CompletableFuture.failedFuture(new IOException("this member supports another candidate"));
         }
         return switch (request) {
-            // JRaft's deadline is the shortest election timeout. MemberNode ignores a grant that has become obsolete.
-            case RequestVoteRequest vote ->
-                sendUntilAdmitted(
-                        address,
-                        channel,
-                        request,
-                        vote.getPreVote() ? PROBE_TIMEOUT_MILLIS : ElectionBackoff.MAX_TIMEOUT_MILLIS,
-                        1);
+            case RequestVoteRequest vote -> requestVote(address, channel, vote);
             case GetFileRequest _ ->
                 sendUntilAdmitted(address, channel, request, timeoutMillis, 1).thenApply(PeerTransport::mapReadError);
             default -> sendUntilAdmitted(address, channel, request, timeoutMillis, 1);
         };
+    }
+
+    /** Returns whether a member that has granted this one's pre-vote, and so is alive, has yet to answer for its vote. */
+    boolean isAwaitingVote() {
+        return awaitedVoteCount.get() > 0;
+    }
+
+    /** JRaft's deadline is the shortest election timeout. MemberNode ignores a grant that has become obsolete. */
+    private CompletableFuture<Message> requestVote(String address, PeerChannel channel, RequestVoteRequest request) {
+        if (request.getPreVote()) {
+            return sendUntilAdmitted(address, channel, request, PROBE_TIMEOUT_MILLIS, 1)
+                    .thenApply(response -> {
+                        if (response instanceof RequestVoteResponse vote && vote.getGranted()) {
+                            preVoteTermsByAddress.put(address, request.getTerm());
+                        }
+                        return response;
+                    });
+        }
+        int awaitedCount = preVoteTermsByAddress.remove(address, request.getTerm()) ? 1 : 0;
+        awaitedVoteCount.addAndGet(awaitedCount);
+        return sendUntilAdmitted(address, channel, request, ElectionBackoff.MAX_TIMEOUT_MILLIS, 1)
+                .whenComplete((_, _) -> awaitedVoteCount.addAndGet(-awaitedCount));
     }
 
     /** JRaft would take the leader's read error for a failure of this member's disk, and stop the member. */

@@ -120,7 +120,15 @@ final class RaftMember implements AutoCloseable {
         slowLinkDetector = new SlowLinkDetector(context.address(), transport);
         serviceMonitor = new ServiceMonitor(context.loop(), stateMachine, transport, state, this::recordLogState);
         leadershipMonitor = new LeadershipMonitor(
-                context, node, state, bridge, admissionControl, administrator, slowLinkDetector, serviceMonitor);
+                context,
+                node,
+                state,
+                bridge,
+                admissionControl,
+                administrator,
+                slowLinkDetector,
+                serviceMonitor,
+                () -> transport.isAwaitingVote() || state.getTermFile().isWriting());
         membership = readLoggedMembership();
         List<String> storedMembers = Memberships.listAddresses(membership);
         gate.setInitialMembership(contradictsConfiguration(storedMembers) ? createConfiguredMembership() : membership);
@@ -259,6 +267,7 @@ final class RaftMember implements AutoCloseable {
                 .setGeneration(bridge.getGeneration())
                 .setIsConfiguredAlone(context.getPeerAddresses().isEmpty())
                 .setHasDiskSpace(admissionControl.hasDiskSpace())
+                .setSyncedLogIndex(state.getSyncedIndex())
                 .setHasStalledImages(admissionControl.hasStalledImages())
                 .setAppliedIndex(bridge.getAppliedIndex())
                 .setMembership(gate.getLatestMembership(readLoggedMembership()))

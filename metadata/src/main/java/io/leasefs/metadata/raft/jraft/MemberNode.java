@@ -92,6 +92,13 @@ public final class MemberNode extends NodeImpl {
                 || (getLastLogTerm() < votedTerm && Utils.monotonicMs() < ballotDeadlineMillis);
     }
 
+    /** Restarts a candidate's wait for votes. It avoids the node's lock. */
+    public void extendBallot() {
+        if (getNodeState() == State.STATE_CANDIDATE) {
+            ((RepeatedTimer) RaftInternals.VOTE_TIMER.get(this)).reset();
+        }
+    }
+
     /** JRaft restarts the election timer before it syncs the vote, so a slow voter would depose its own candidate. */
     @Override
     public Message handleRequestVoteRequest(RequestVoteRequest request) {

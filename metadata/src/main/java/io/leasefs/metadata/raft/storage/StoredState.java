@@ -296,6 +296,11 @@ public final class StoredState implements JRaftServiceFactory {
         return commitHintFile;
     }
 
+    /** Returns the last index that the log or the image has durably. */
+    public long getSyncedIndex() {
+        return Math.max(getLog().getLastLogIndex(), getImageStore().getLastSnapshotIndex());
+    }
+
     public SegmentLog getLog() {
         return log;
     }

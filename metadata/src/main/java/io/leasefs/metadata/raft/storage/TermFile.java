@@ -20,6 +20,7 @@ public final class TermFile implements RaftMetaStorage {
     private final StorageDevice device;
     private final Consumer<Throwable> onFatalError;
     private volatile BiPredicate<Long, PeerId> voteFilter = (_, _) -> true;
+    private volatile boolean isWriting;
     private volatile long term;
     private volatile PeerId votedFor = PeerId.emptyPeer();
 
@@ -54,6 +55,10 @@ public final class TermFile implements RaftMetaStorage {
         this.voteFilter = voteFilter;
     }
 
+    public boolean isWriting() {
+        return isWriting;
+    }
+
     @Override
     public boolean setTermAndVotedFor(long newTerm, PeerId candidate) {
         // JRaft keeps a refused term and vote in memory, so they are stored too.
@@ -61,6 +66,7 @@ public final class TermFile implements RaftMetaStorage {
     }
 
     private boolean storeVote(long newTerm, PeerId candidate) {
+        isWriting = true;
         try {
             Path temporaryFile = DurableFiles.getTemporaryFile(file);
             device.writeTermFile(temporaryFile, ChecksummedFiles.addChecksum(encodeVote(newTerm, candidate)));
@@ -68,6 +74,8 @@ public final class TermFile implements RaftMetaStorage {
         } catch (IOException e) {
             onFatalError.accept(e);
             return false;
+        } finally {
+            isWriting = false;
         }
         term = newTerm;
         votedFor = candidate.copy();

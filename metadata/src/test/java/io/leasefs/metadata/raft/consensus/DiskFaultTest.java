@@ -4,13 +4,17 @@ import static io.leasefs.metadata.raft.consensus.TestGroup.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.google.common.collect.Iterables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.leasefs.metadata.raft.StorageDevice;
+import io.leasefs.metadata.wire.ProbeRequest;
 import io.leasefs.protocol.wire.ErrorCode;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.commons.io.FileUtils;
@@ -241,6 +245,33 @@ class DiskFaultTest {
                 release.complete(true);
             }
             group.assertAcknowledgedEntriesEverywhere();
+        }
+    }
+
+    @Test
+    void leaderWithFullDiskSkipsTheNearestFollowerIfItLags() throws IOException {
+        try (var group = new TestGroup(directory, 5, TestGroup.NO_IMAGES)) {
+            group.commitEntries(1);
+            group.assertAcknowledgedEntriesEverywhere();
+            TestMember leader = group.waitForLeader();
+            List<TestMember> healthyFollowers = group.getOtherMembers(leader).subList(1, 4);
+            // Only the probes of a transfer are sent from virtual threads.
+            leader.dropsRequest = (peer, request) -> {
+                if (request instanceof ProbeRequest
+                        && Thread.currentThread().isVirtual()
+                        && healthyFollowers.contains(peer)) {
+                    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(40));
+                }
+                return !healthyFollowers.contains(peer)
+                        && request instanceof AppendEntriesRequest append
+                        && append.getEntriesCount() > 0;
+            };
+            group.commitEntries(5);
+
+            leader.usableBytes = 1 << 20;
+
+            waitUntil(
+                    "a healthy follower leads", () -> healthyFollowers.stream().anyMatch(TestMember::isLeader));
         }
     }
 

@@ -1,5 +1,8 @@
 package io.leasefs.metadata.raft.consensus;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -27,6 +30,24 @@ final class SlowElectionTest {
 
             group.commitEntries(1);
             group.assertAcknowledgedEntriesEverywhere();
+        }
+    }
+
+    /** A timeout that only doubles needs at least four ballots, each of which costs the voter two further writes. */
+    @Test
+    void candidateWaitsForSlowVoterThatHasGrantedItsPreVote() throws IOException {
+        try (var group = new TestGroup(directory, 3, TestGroup.NO_IMAGES)) {
+            group.commitEntries(1);
+            group.assertAcknowledgedEntriesEverywhere();
+            TestMember leader = group.waitForLeader();
+            TestMember voter = group.getOtherMembers(leader).getFirst();
+            voter.termWriteDelayMillis = 1500;
+            voter.dropsRequest = (_, request) -> request instanceof RequestVoteRequest;
+            long term = leader.getStatus().getTerm();
+
+            leader.stop();
+
+            assertThat(group.waitForLeader().getStatus().getTerm()).isLessThan(term + 4);
         }
     }
 
