@@ -3,6 +3,7 @@ package io.leasefs.mount;
 import static java.util.Objects.requireNonNull;
 
 import io.leasefs.client.LeaseFsInputStream;
+import io.leasefs.mount.fuse.ErrnoException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -78,7 +79,9 @@ final class OpenFile {
 
     private void fillBuffer(ByteBuffer target) throws IOException {
         while (target.hasRemaining()) {
-            getStream().read(target);
+            if (getStream().read(target) < 0) {
+                throw new ErrnoException(ErrnoException.ESTALE, "the file has become shorter than its node");
+            }
         }
     }
 }

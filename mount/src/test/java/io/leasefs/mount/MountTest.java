@@ -9,6 +9,7 @@ import io.leasefs.client.CreateOptions;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.LeaseFsInputStream;
 import io.leasefs.client.LeaseFsOutputStream;
+import io.leasefs.mount.fuse.ErrnoException;
 import io.leasefs.testkit.Conditions;
 import io.leasefs.testkit.SeededContent;
 import io.leasefs.testkit.embedded.EmbeddedCluster;
@@ -32,6 +33,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -238,6 +240,21 @@ class MountTest {
                             .isEqualTo(400_000);
                 }
             }
+        }
+    }
+
+    /** A restore can shorten a file that a node still describes. */
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void handleFailsIfItsFileEndsEarly() throws Exception {
+        writeFile("/short", new byte[100]);
+        try (LeaseFsInputStream input = client.openFile("/short")) {
+            var file = new OpenFile(new Node(2, 1, client.getStatus("/short"), 0), input, ByteBuffer.allocate(0));
+
+            assertThatThrownBy(() -> file.readBytes(0, ByteBuffer.allocate(200)))
+                    .isInstanceOfSatisfying(
+                            ErrnoException.class,
+                            error -> assertThat(error.getErrno()).isEqualTo(ErrnoException.ESTALE));
         }
     }
 

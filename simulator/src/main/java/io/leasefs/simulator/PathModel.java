@@ -2,6 +2,7 @@ package io.leasefs.simulator;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Sets;
 import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.Delete;
 import io.leasefs.protocol.wire.ErrorCode;
@@ -9,6 +10,7 @@ import io.leasefs.protocol.wire.MakeDirectory;
 import io.leasefs.protocol.wire.Rename;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -23,8 +25,10 @@ final class PathModel {
 
     private final TreeMap<String, Long> entries;
 
-    /** The deleted trees of each path, the most recent last. A copy of the model does not have them. */
+    /** The deleted trees of each path, the next one to restore last. A copy of the model does not have them. */
     private final ListMultimap<String, Map<String, Long>> deletedTrees = ArrayListMultimap.create();
+
+    private final Set<Map<String, Long>> incompleteTrees = Sets.newIdentityHashSet();
 
     PathModel() {
         entries = new TreeMap<>(Map.of("/", DIRECTORY));
@@ -132,9 +136,12 @@ final class PathModel {
         return deletedTrees.keySet().stream().sorted().toList();
     }
 
-    /** Puts a file that never had {@code path} in the trash, under that path. */
+    /** Puts a file that never had {@code path} in the trash, under that path. A restore prefers every complete deletion to it. */
     void addDeletedFile(String path, long fileId) {
-        deletedTrees.put(path, Map.of(path, fileId));
+        Map<String, Long> tree = Map.of(path, fileId);
+        List<Map<String, Long>> trees = deletedTrees.get(path);
+        trees.add((int) trees.stream().filter(incompleteTrees::contains).count(), tree);
+        incompleteTrees.add(tree);
     }
 
     void purgeDeletions(String path) {

@@ -1,6 +1,7 @@
 package io.leasefs.client.recording;
 
 import static io.leasefs.media.BoundaryScanner.MAX_TAIL_BYTES;
+import static java.util.Objects.requireNonNull;
 
 import io.leasefs.client.LeaseFsOutputStream;
 import io.leasefs.client.runtime.Failures;
@@ -8,11 +9,12 @@ import io.leasefs.media.BoundaryScanner;
 import io.leasefs.media.scan.ContainerFormat;
 import io.leasefs.media.time.TimeMark;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +69,7 @@ public final class RecordingWriter {
         this.flushListener = flushListener;
     }
 
-    /** Appends the remaining bytes of {@code source}, and blocks while the client's buffer is full. */
+    /** Appends the remaining bytes of {@code source}, and blocks while the client's buffer is full. An interrupt then aborts the stream. */
     public void write(ByteBuffer source) throws IOException {
         if (source.hasRemaining()) {
             scanner.getTimer().addArrival(receivedOffset, clock.millis());
@@ -222,11 +224,17 @@ public final class RecordingWriter {
         }
     }
 
-    private static void waitForResult(CompletableFuture<?> future) throws IOException {
+    /** The pending writes read the caller's buffer, so an interrupt aborts the stream, and waits until they have failed. */
+    private void waitForResult(CompletableFuture<?> future) throws IOException {
         try {
-            future.join();
-        } catch (CompletionException error) {
-            throw Failures.unwrapError(error);
+            future.get();
+        } catch (InterruptedException interrupt) {
+            output.abort();
+            future.exceptionally(error -> null).join();
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("the call was interrupted, which has aborted the stream");
+        } catch (ExecutionException error) {
+            throw Failures.unwrapError(requireNonNull(error.getCause()));
         }
     }
 }

@@ -116,7 +116,7 @@ public final class ChunkMover {
     }
 
     boolean isAvailable(ServerState server) {
-        return scope.isLive(server.getStream()) && !server.isDecommissioned() && !server.isInMaintenance();
+        return scope.isLive(server.getStream()) && server.isInService() && !server.isInMaintenance();
     }
 
     boolean canReceive(ServerState target, ChunkId chunkId) {

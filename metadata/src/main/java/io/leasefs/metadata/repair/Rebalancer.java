@@ -111,6 +111,8 @@ final class Rebalancer {
         return balancesByServer.size()
                         == scope.state().getChunkServers().getServers().stream()
                                 .filter(ChunkServerTable::isInService)
+                                .map(record -> scope.directory().findServer(record.getStorageId()))
+                                .filter(server -> server == null || !server.isOutdated())
                                 .count()
                 && balancesByServer.keySet().stream()
                         .noneMatch(server -> server.getUsage().getHasFailingDisk()

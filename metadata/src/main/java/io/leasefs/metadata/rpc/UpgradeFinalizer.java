@@ -67,14 +67,12 @@ public final class UpgradeFinalizer {
             recordSession(request.hasEdit() ? request.getEdit().getSessionId() : request.getRenewSessionId());
             return true;
         }
-        if (request.hasPing() || request.hasGetStatus() || request.hasAdmin()) {
-            return true;
-        }
-        if (isFinalized() || pendingEditCount > 0) {
-            return false;
-        }
+        // An idle client sends only pings after it has reconnected.
         isOutdatedByConnection.replace(connection, true);
-        return true;
+        return request.hasPing()
+                || request.hasGetStatus()
+                || request.hasAdmin()
+                || !(isFinalized() || pendingEditCount > 0);
     }
 
     /** Tracks a new connection, and returns the action for its close. */

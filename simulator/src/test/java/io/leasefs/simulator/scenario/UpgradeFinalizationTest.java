@@ -98,6 +98,20 @@ class UpgradeFinalizationTest extends ScenarioFixture {
         assertThat(response.getFailure().getMessage()).contains("this client is too old", "0.4.0");
     }
 
+    /** After a restart of the leader, an idle client only pings it. */
+    @Test
+    void waitsForIdleConnectionOfEarlierRelease() throws IOException {
+        DirectConnection connection = connectOutdatedClient();
+        cluster.waitForResult(
+                connection.sendRequest(MetadataRequest.newBuilder().setPing(Empty.getDefaultInstance())));
+
+        assertThatThrownBy(this::finalizeUpgrade).hasMessageContaining("1 connections");
+
+        connection.close();
+        runForSeconds(1);
+        finalizeUpgrade();
+    }
+
     @Test
     void waitsForEachSessionToRenewAtNewLeader() throws IOException {
         Recording recording = startRecording(FLUSH_BYTES);
@@ -153,6 +167,12 @@ class UpgradeFinalizationTest extends ScenarioFixture {
                 .extracting(Alert::getKind)
                 .containsExactly("chunk_server_outdated");
         assertThat(server.getReportedReplicas()).isEmpty();
+
+        runAdminCommand(AdminRequest.newBuilder().setRebalanceBytesPerSecond(100 << 20));
+        runForSeconds(120);
+
+        assertThat(server.getReportedReplicas()).isEmpty();
+        assertThat(getLeaderStatus().getStorage().getIsRebalancing()).isFalse();
     }
 
     private DirectConnection connectOutdatedClient() {

@@ -34,11 +34,15 @@ public final class TestQueue {
     /** The file lists only the classes that take longer. */
     private static final long DEFAULT_SECONDS = 20;
 
-    /** A class may take this multiple of its recorded duration, plus {@link #CLASS_MARGIN}. The run's margin is larger. */
+    /** A class may take this multiple of its recorded duration, plus {@link #CLASS_MARGIN}. */
     private static final int TIMEOUT_FACTOR = 4;
 
     private static final Duration CLASS_MARGIN = Duration.ofMinutes(10);
-    private static final Duration RUN_MARGIN = Duration.ofMinutes(20);
+
+    /** On 32 cores, the run may take about an hour. */
+    private static final int RUN_TIMEOUT_FACTOR = 3;
+
+    private static final Duration RUN_MARGIN = Duration.ofMinutes(15);
 
     private final List<String> javaOptions;
     private final Map<String, Long> expectedSeconds = new TreeMap<>();
@@ -92,8 +96,9 @@ public final class TestQueue {
         Duration coreTime = classes.stream()
                 .map(testClass -> getExpectedDuration(testClass).multipliedBy(testClass.getCoreCount()))
                 .reduce(Duration.ZERO, Duration::plus);
-        Duration runTimeout =
-                coreTime.multipliedBy(TIMEOUT_FACTOR).dividedBy(totalCoreCount).plus(RUN_MARGIN);
+        Duration runTimeout = coreTime.multipliedBy(RUN_TIMEOUT_FACTOR)
+                .dividedBy(totalCoreCount)
+                .plus(RUN_MARGIN);
         long deadlineNanos = System.nanoTime() + runTimeout.toNanos();
         System.out.printf("Running %d classes, for at most %d min%n", classes.size(), runTimeout.toMinutes());
         try (var executor = Executors.newCachedThreadPool()) {

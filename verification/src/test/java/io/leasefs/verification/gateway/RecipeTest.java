@@ -79,6 +79,9 @@ class RecipeTest {
         recipes.close();
 
         gateway.putFile(DIRECTORY + "/unplayable.ts", new byte[100]);
+        Path matroska = directory.resolve("recording.mkv");
+        Ffmpeg.runCommand("-i " + recording + " -c copy " + matroska).assertSuccess();
+        gateway.putFile(DIRECTORY + "/first.mkv", Files.readAllBytes(matroska));
         gateway.putFile(DIRECTORY + "/second%20one.ts", Files.readAllBytes(recording));
         recipes.startRecipe("Make a proxy of each recording");
 
@@ -87,6 +90,8 @@ class RecipeTest {
         assertThat(Ffmpeg.decodeFrames(
                         "-i " + Files.write(directory.resolve("result.mp4"), gateway.readFile(proxyPath))))
                 .hasSameSizeAs(Ffmpeg.decodeFrames("-i " + recording));
+        assertThat(gateway.getPath("/proxies" + DIRECTORY + "/first.mp4").statusCode())
+                .isEqualTo(200);
         assertThat(Files.readAllLines(directory.resolve("failed"))).containsOnly(DIRECTORY + "/unplayable.ts");
     }
 
