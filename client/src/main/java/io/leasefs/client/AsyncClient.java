@@ -14,7 +14,9 @@ import io.leasefs.client.runtime.SuspectList;
 import io.leasefs.client.write.AsyncWriter;
 import io.leasefs.client.write.FeedHistory;
 import io.leasefs.client.write.SuspectServers;
+import io.leasefs.client.write.WriteBudget;
 import io.leasefs.client.write.WriterGroup;
+import io.leasefs.client.write.WriterRole;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.PipelineIds;
 import io.leasefs.protocol.config.Addresses;
@@ -82,7 +84,7 @@ public final class AsyncClient {
     private final List<ClientLoop> loops;
     private final ClientLoop metadataLoop;
     private final MetadataClient metadata;
-    private final MemoryBudget writeBudget;
+    private final WriteBudget writeBudget;
     private final MemoryBudget readAheadBudget;
     private final List<WriterGroup> writerGroups;
     private final List<ReaderGroup> readerGroups;
@@ -133,7 +135,7 @@ public final class AsyncClient {
                 config.operationTimeout(),
                 session -> writerGroups.forEach(WriterGroup::checkSessions));
         this.statusReader = new StatusReader(metadata, this::pickReaderGroup, config.operationTimeout());
-        this.writeBudget = new MemoryBudget(config.clientBufferBytes());
+        this.writeBudget = new WriteBudget(config.clientBufferBytes());
         this.readAheadBudget = new MemoryBudget(config.clientBufferBytes());
         var writeSuspects = new SuspectServers(eventLoops.get(0)::getNanoTime);
         var feedHistory = new FeedHistory();
@@ -548,9 +550,13 @@ public final class AsyncClient {
     }
 
     CompletableFuture<AsyncWriter> openWriter(String path, EditRequest.Builder edit) {
+        return openWriter(path, edit, WriterRole.forCreation(edit.getCreate()));
+    }
+
+    CompletableFuture<AsyncWriter> openWriter(String path, EditRequest.Builder edit, WriterRole role) {
         // The next file of a recording therefore gets the loop of the closed file, and reuses that loop's connections.
         return Collections.min(writerGroups, Comparator.comparingInt(WriterGroup::getWriterCount))
-                .openWriter(config.token(), path, edit);
+                .openWriter(config.token(), path, edit, role);
     }
 
     ReaderGroup pickReaderGroup() {

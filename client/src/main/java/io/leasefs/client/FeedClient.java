@@ -1,6 +1,7 @@
 package io.leasefs.client;
 
 import io.leasefs.client.write.AsyncWriter;
+import io.leasefs.client.write.WriterRole;
 import io.leasefs.protocol.FeedAlerts;
 import io.leasefs.protocol.NumberedNames;
 import io.leasefs.protocol.wire.ChangeFeeds;
@@ -82,6 +83,29 @@ public final class FeedClient {
                                         .setPath(validPath)
                                         .setCreateParents(true)
                                         .setIsInNamedFeed(true))));
+    }
+
+    /** Creates a file and its parents for a source that cannot retry, and that is a recording only if it has a live pace. */
+    public CompletableFuture<AsyncWriter> createLiveInputFile(String path) {
+        return AsyncClient.callWithPath(
+                path,
+                validPath -> client.openWriter(
+                        validPath,
+                        EditRequest.newBuilder()
+                                .setCreate(CreateFile.newBuilder()
+                                        .setPath(validPath)
+                                        .setCreateParents(true)),
+                        WriterRole.forLiveInput(validPath)));
+    }
+
+    /** Opens a closed file at its end, for a recording at any rate. */
+    public CompletableFuture<AsyncWriter> appendToNamedFeed(String feedName, String path) {
+        return AsyncClient.callWithPath(
+                path,
+                validPath -> client.openWriter(
+                        validPath,
+                        EditRequest.newBuilder().setAppendPath(validPath),
+                        WriterRole.forNamedFeed(feedName)));
     }
 
     /** Returns the index after the highest one in use among the {@link NumberedNames} of {@code path}. It needs no particular permission. */

@@ -2,6 +2,7 @@ package io.leasefs.client;
 
 import static io.leasefs.client.BlockingCalls.waitForResult;
 
+import io.leasefs.client.write.WriterRole;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.DeclareUploadLength;
@@ -29,7 +30,8 @@ public final class UploadClient {
     }
 
     public LeaseFsOutputStream createFile(CreateFile request) throws IOException {
-        return openWriter(request.getPath(), EditRequest.newBuilder().setCreate(request));
+        return openWriter(
+                request.getPath(), EditRequest.newBuilder().setCreate(request), WriterRole.forCreation(request));
     }
 
     /** Revokes the lease of a resumable file, and returns without waiting for the recovery. */
@@ -38,9 +40,9 @@ public final class UploadClient {
     }
 
     /** Opens a suspended upload at its end. Closing the stream completes the upload, and aborting it suspends it. */
-    public LeaseFsOutputStream resumeUpload(ResumeUpload request) throws IOException {
+    public LeaseFsOutputStream resumeUpload(ResumeUpload request, WriterRole role) throws IOException {
         return openWriter(
-                request.getUpload().getPath(), EditRequest.newBuilder().setResumeUpload(request));
+                request.getUpload().getPath(), EditRequest.newBuilder().setResumeUpload(request), role);
     }
 
     /** Records the final length of an upload that this client is writing, unless it is known. */
@@ -71,9 +73,9 @@ public final class UploadClient {
         return paths;
     }
 
-    private LeaseFsOutputStream openWriter(String path, EditRequest.Builder edit) throws IOException {
+    private LeaseFsOutputStream openWriter(String path, EditRequest.Builder edit, WriterRole role) throws IOException {
         return new LeaseFsOutputStream(
-                waitForResult(client.openWriter(FilePath.parse(path).toString(), edit)));
+                waitForResult(client.openWriter(FilePath.parse(path).toString(), edit, role)));
     }
 
     private EditResult applyEdit(EditRequest.Builder edit) throws IOException {

@@ -85,13 +85,13 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
             Session session,
             LeaseGrant grant,
             String path,
-            String feedName,
+            WriterRole role,
             PreferredPipelines preferredPipelines) {
         this.group = group;
         this.loop = group.eventLoop;
         this.lease = new WriterLease(session, grant.getLease(), grant.getPacketVersion());
         this.path = path;
-        this.paceMeter = new PaceMeter(group.feedHistory, feedName, grant.getLength());
+        this.paceMeter = new PaceMeter(group.feedHistory, role, grant.getLength());
         this.waitClock = new PauseTolerantClock(loop, TICK_NANOS);
         long chunkSizeBytes = session.getChunkSizeBytes();
         this.buffer = new WriteBuffer(
@@ -102,6 +102,7 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
                 chunkSizeBytes,
                 this::advanceStream,
                 this::fail);
+        buffer.setPriority(paceMeter.getBufferPriority());
         this.window = new SendWindow(grant.getLength(), buffer::releaseBatch);
         this.planner = new ReservePlanner(chunkSizeBytes, loop.getRandom());
         this.sender = new PacketSender(group, chunks, window, this::recordHedge);
@@ -241,9 +242,13 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
         WriteBuffer.State state = buffer.drainBatches(window);
         paceMeter.observeStream(
                 state,
-                state.isBlocked() && buffer.hasBlockedCall(),
+                state.isBlocked() ? buffer.getBlockage() : WriteBuffer.Blockage.NONE,
                 window.getFlushedLength() > previousFlushPoint,
                 loop.getNanoTime());
+        buffer.setPriority(paceMeter.getBufferPriority());
+        if (paceMeter.lacksLiveSource()) {
+            planner.resetRate();
+        }
         needsReserves |= state.hasFlushed()
                 && (window.getFlushedLength() > previousFlushPoint || state.lastFlushPoint() == previousFlushPoint);
         long hedgeDelayNanos = sender.sendPackets(state, hasSpareReserve(state), nowNanos) - nowNanos;
@@ -378,8 +383,7 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
 
     private void failIfStalled(long waitNanos) {
         WriterChunk activeChunk = sender.getActiveChunk();
-        if (paceMeter.isNamedFeed() && activeChunk != null && activeChunk.isQueued()) {
-            // A named feed may be slowed, but is never refused.
+        if (paceMeter.isExemptFromOverload() && activeChunk != null && activeChunk.isQueued()) {
             progressNanos = NEVER;
         } else if (waitNanos >= group.flushTimeout.toNanos()) {
             abort(createTimeout(activeChunk));

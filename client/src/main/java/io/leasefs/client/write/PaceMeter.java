@@ -7,7 +7,7 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells a live feed from a bulk stream, and measures the feed's own rate. It performs no I/O and reads no clock.
+ * Decides whether a stream is a recording, from its {@link WriterRole} and its pace, and measures the feed's own rate. It performs no I/O and reads no clock.
  *
  * <p>The achieved rate cannot tell them apart: a bulk stream that shares a hard disk is slower than a fast camera. But it writes as soon as
  * a flush returns or its buffer has room, while a feed is idle until its source has more. Only periods with such idle time are samples of the
@@ -24,11 +24,15 @@ final class PaceMeter {
     private static final int MIN_PACED_PERIOD_COUNT = 2;
 
     private static final int MAX_BUSY_PERIOD_COUNT = 3;
+
+    /** The backlog of a live input is what its source has made since it started. One that is this far ahead only began slowly. */
+    private static final long MAX_LEAD_NANOS = Duration.ofSeconds(2).toNanos();
+
     private static final int RATE_SAMPLE_COUNT = 4;
     private static final long MAX_PACE_AGE_NANOS = Duration.ofMillis(500).toNanos();
 
     private final FeedHistory history;
-    private final String feedName;
+    private final WriterRole role;
     private final long startOffset;
     private StreamPace pace = StreamPace.getDefaultInstance();
     private FeedHistory.@Nullable Entry predecessor;
@@ -49,12 +53,12 @@ final class PaceMeter {
     private boolean wasBlocked;
     private boolean isGreedy;
     private boolean isMeasured;
+    private boolean isAheadOfAnyFeed;
     private boolean isEnded;
 
-    /** @param feedName is empty unless the file belongs to a named feed */
-    PaceMeter(FeedHistory history, String feedName, long startOffset) {
+    PaceMeter(FeedHistory history, WriterRole role, long startOffset) {
         this.history = history;
-        this.feedName = feedName;
+        this.role = role;
         this.startOffset = startOffset;
         this.writtenOffset = startOffset;
     }
@@ -64,23 +68,43 @@ final class PaceMeter {
         return pace;
     }
 
-    boolean isNamedFeed() {
-        return !feedName.isEmpty();
+    /** Returns whether an overload may slow the stream, but never ends it. */
+    boolean isExemptFromOverload() {
+        return isNamedFeed() || role.kind() == WriterRole.Kind.LIVE_INPUT;
+    }
+
+    WriteBudget.Priority getBufferPriority() {
+        if (isRecording()) {
+            return WriteBudget.Priority.RECORDING;
+        }
+        return isGreedy || isAheadOfAnyFeed || isUnpublished()
+                ? WriteBudget.Priority.BULK
+                : WriteBudget.Priority.UNDECIDED;
+    }
+
+    /** Returns whether the stream can wait for a leader. A caller that is too fast for a feed, but pauses, may not. */
+    boolean lacksLiveSource() {
+        return getBufferPriority() == WriteBudget.Priority.BULK
+                && (role.kind() != WriterRole.Kind.VISIBLE_FILE || pacedPeriodCount == 0);
     }
 
     /**
      * Follows each event of the stream.
      *
-     * @param isBlocked whether a write of this stream waits for memory
      * @param hasCompletedFlush whether this event ends a flush, for which the caller may have waited
      */
-    void observeStream(WriteBuffer.State state, boolean isBlocked, boolean hasCompletedFlush, long nowNanos) {
+    void observeStream(
+            WriteBuffer.State state, WriteBuffer.Blockage blockage, boolean hasCompletedFlush, long nowNanos) {
         if (state.writtenOffset() > writtenOffset) {
             recordWrite(state.writtenOffset(), nowNanos);
         }
         idleStartNanos = hasCompletedFlush ? nowNanos : idleStartNanos;
-        wasBlocked = isBlocked;
-        isGreedy |= isBlocked || periodBytes > Protocols.MAX_FEED_BYTES_PER_SECOND;
+        wasBlocked = blockage != WriteBuffer.Blockage.NONE;
+        // Other streams can fill the client's buffer, so a wait for that only counts as busy time.
+        isGreedy |= blockage == WriteBuffer.Blockage.STREAM_BUFFER || periodBytes > Protocols.MAX_FEED_BYTES_PER_SECOND;
+        isAheadOfAnyFeed = role.kind() == WriterRole.Kind.LIVE_INPUT
+                && writtenOffset - startOffset
+                        > (nowNanos - startNanos + MAX_LEAD_NANOS) / 1e9 * Protocols.MAX_FEED_BYTES_PER_SECOND;
         if (predecessor == null && !isMeasured && !isEnded && hasWritten() && mayBeFeed(state)) {
             continueFeed(nowNanos);
         }
@@ -94,19 +118,43 @@ final class PaceMeter {
     void endStream(long nowNanos) {
         if (!isEnded && (isMeasured || predecessor != null)) {
             // A bulk stream that has taken an entry must not renew it from file to file.
-            boolean isConfirmed = isMeasured || pacedPeriodCount > 0 || isNamedFeed();
-            history.endFeed(feedName, isConfirmed ? new FeedHistory.Entry(startNanos, bytesPerSecond, nowNanos) : null);
+            boolean isConfirmed = (isMeasured || pacedPeriodCount > 0 || isNamedFeed()) && !isAheadOfAnyFeed;
+            history.endFeed(
+                    role.historyName(),
+                    isConfirmed ? new FeedHistory.Entry(startNanos, bytesPerSecond, nowNanos) : null);
         }
         isEnded = true;
     }
 
     /** Sets what the leader needs to know to refuse {@code request}. */
     void describeLoad(AllocatePipeline.Builder request, boolean hasChunk, long nowNanos) {
-        boolean continuesFeed = isNamedFeed()
-                || predecessor != null
-                || (hasWritten() ? !isGreedy && history.hasEntry("", nowNanos) : history.hasOpenFeed());
-        request.setIsNewLoad(!continuesFeed && !hasChunk && startOffset == 0)
-                .setIsBulk(!continuesFeed && hasWritten() && pace.getKind() == StreamPace.Kind.BULK);
+        boolean maySucceedFeed = role.kind() == WriterRole.Kind.VISIBLE_FILE && maySucceedFeed(nowNanos);
+        boolean continuesFeed = predecessor != null || maySucceedFeed || hasChunk || startOffset > 0;
+        boolean hasBulkPace = hasWritten() && pace.getKind() == StreamPace.Kind.BULK;
+        request.setIsNewLoad(!isExemptFromOverload() && !continuesFeed)
+                .setIsBulk(isUnpublished() || (hasBulkPace && !isRecording() && !maySucceedFeed));
+    }
+
+    /** A file needs its first chunk before the flush with which it takes an entry. It may be opened before its predecessor ends. */
+    private boolean maySucceedFeed(long nowNanos) {
+        return (!isGreedy && history.hasEntry(role.historyName(), nowNanos))
+                || (!hasWritten() && history.hasOpenFeed());
+    }
+
+    private boolean isRecording() {
+        return isNamedFeed() || hasFeedRate();
+    }
+
+    private boolean hasFeedRate() {
+        return (isMeasured || predecessor != null) && !isAheadOfAnyFeed;
+    }
+
+    private boolean isNamedFeed() {
+        return role.kind() == WriterRole.Kind.NAMED_FEED;
+    }
+
+    private boolean isUnpublished() {
+        return role.kind() == WriterRole.Kind.UNPUBLISHED_FILE;
     }
 
     private boolean hasWritten() {
@@ -114,12 +162,17 @@ final class PaceMeter {
     }
 
     private boolean mayBeFeed(WriteBuffer.State state) {
-        return isNamedFeed() || (state.hasFlushed() && !isGreedy);
+        return switch (role.kind()) {
+            case NAMED_FEED -> true;
+            case LIVE_INPUT -> !isGreedy && !isAheadOfAnyFeed;
+            case VISIBLE_FILE -> state.hasFlushed() && !isGreedy;
+            case UNPUBLISHED_FILE -> false;
+        };
     }
 
     /** The entry of a feed without a name may be another's, so its rate is at least that of the first flush. */
     private void continueFeed(long nowNanos) {
-        predecessor = history.takeEntry(feedName, nowNanos);
+        predecessor = history.takeEntry(role.historyName(), nowNanos);
         if (predecessor != null) {
             history.addOpenFeed();
             startNanos = predecessor.startNanos();
@@ -148,7 +201,7 @@ final class PaceMeter {
         long sampledRate = (long) (periodBytes * 1e9 / durationNanos);
         if (idleNanos >= durationNanos / IDLE_DIVISOR && sampledRate <= 2 * Protocols.MAX_FEED_BYTES_PER_SECOND) {
             busyPeriodCount = 0;
-            isGreedy = false;
+            isGreedy = periodBytes > Protocols.MAX_FEED_BYTES_PER_SECOND;
             pacedPeriodCount++;
             recordRate(sampledRate);
         } else {
@@ -174,8 +227,8 @@ final class PaceMeter {
 
     private void updatePace(WriteBuffer.State state, long nowNanos) {
         StreamPace.Kind kind = StreamPace.Kind.BULK;
-        if (isMeasured || mayBeFeed(state)) {
-            kind = isMeasured || predecessor != null ? StreamPace.Kind.FEED : StreamPace.Kind.UNMEASURED;
+        if ((isMeasured && !isAheadOfAnyFeed) || mayBeFeed(state)) {
+            kind = hasFeedRate() ? StreamPace.Kind.FEED : StreamPace.Kind.UNMEASURED;
         }
         if (kind == pace.getKind() && (kind != StreamPace.Kind.FEED || nowNanos - paceNanos < MAX_PACE_AGE_NANOS)) {
             return;

@@ -122,6 +122,12 @@ public final class ReservePlanner {
         lastFlushNanos = nowNanos;
     }
 
+    /** Forgets the rate of a stream that can wait for a leader, and whose reserves would take the feeds' space. */
+    void resetRate() {
+        sampleBytes = 0;
+        sampleNanos = 0;
+    }
+
     /**
      * Records that a failed or silent server has cost a chunk. Its replacement is postponed while half of the reserves
      * remain, and enough for an outage of the leader.

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Turns a stream's calls into packets, in call order and on the calling thread, and holds back calls for which there
  * is no memory. This is the only state that callers share with the writer's loop. Futures complete outside the lock.
  */
-final class WriteBuffer {
+final class WriteBuffer implements WriteBudget.Consumer {
     /** A write is copied in slices of this size, each wholly or not at all. It is also the largest batch. */
     private static final int MAX_SLICE_BYTES = 1 << 20;
 
@@ -43,6 +43,13 @@ final class WriteBuffer {
      * @param isFinished the stream was closed, and its last batch has been drained
      */
     record State(long writtenOffset, long lastFlushPoint, boolean hasFlushed, boolean isBlocked, boolean isFinished) {}
+
+    /** The buffer for which a write of this stream waits. */
+    enum Blockage {
+        NONE,
+        STREAM_BUFFER,
+        CLIENT_BUFFER
+    }
 
     /** {@code callNanos} is the time of the call. */
     record PendingFlush(long flushPoint, long callNanos, CompletableFuture<Long> result) {}
@@ -127,7 +134,11 @@ final class WriteBuffer {
     private @Nullable CaptureTime nextCaptureTime;
     private long lastFlushPoint;
     private long acknowledgedFlushPoint;
-    private long bufferedBytes;
+
+    /** Written under the lock, and read by the budget without it. */
+    private volatile long bufferedBytes;
+
+    private volatile WriteBudget.Priority priority = WriteBudget.Priority.BULK;
     private boolean hasWritten;
     private boolean hasFlushed;
     private boolean isClosed;
@@ -211,8 +222,28 @@ final class WriteBuffer {
         }
     }
 
-    synchronized boolean hasBlockedCall() {
-        return !blockedCalls.isEmpty();
+    synchronized Blockage getBlockage() {
+        if (blockedCalls.isEmpty()) {
+            return Blockage.NONE;
+        }
+        return bufferedBytes >= group.streamBufferBytes ? Blockage.STREAM_BUFFER : Blockage.CLIENT_BUFFER;
+    }
+
+    @Override
+    public long getBufferedBytes() {
+        return bufferedBytes;
+    }
+
+    @Override
+    public WriteBudget.Priority getPriority() {
+        return priority;
+    }
+
+    void setPriority(WriteBudget.Priority newPriority) {
+        if (newPriority != priority) {
+            priority = newPriority;
+            group.budget.grantRequests();
+        }
     }
 
     synchronized boolean isClosed() {
@@ -254,7 +285,7 @@ final class WriteBuffer {
 
     /** Frees a batch that the window no longer needs. The caller drains afterwards. */
     synchronized void releaseBatch(ByteBuf batch) {
-        bufferedBytes -= batch.capacity();
+        addBufferedBytes(-batch.capacity());
         group.budget.release(batch.capacity());
         batch.release();
     }
@@ -423,12 +454,16 @@ final class WriteBuffer {
         if (hasBudgetGrant) {
             hasBudgetGrant = false;
             group.budget.forceAcquire(byteCount);
-        } else if (!group.acquireOrWait(byteCount, () -> useBudgetGrant(byteCount))) {
+        } else if (!group.acquireOrWait(this, byteCount, () -> useBudgetGrant(byteCount))) {
             isWaitingForBudget = true;
             return false;
         }
-        bufferedBytes += byteCount;
+        addBufferedBytes(byteCount);
         return true;
+    }
+
+    private synchronized void addBufferedBytes(long byteCount) {
+        bufferedBytes += byteCount;
     }
 
     /** The waiting write may have been cancelled, so the grant admits whichever batch is next. */
@@ -457,7 +492,7 @@ final class WriteBuffer {
         }
         if (openBatch == null) {
             group.budget.forceAcquire(batchSource.computeCapacity(0));
-            bufferedBytes += batchSource.computeCapacity(0);
+            addBufferedBytes(batchSource.computeCapacity(0));
             openBatch = createBatch(0);
         }
         finishedBatches.add(openBatch.finishBatch(true));

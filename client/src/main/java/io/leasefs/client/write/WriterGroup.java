@@ -4,7 +4,6 @@ import io.leasefs.client.metadata.MetadataClient;
 import io.leasefs.client.runtime.ClientLoop;
 import io.leasefs.client.runtime.Deadline;
 import io.leasefs.client.runtime.Failures;
-import io.leasefs.client.runtime.MemoryBudget;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.EditRequest;
@@ -23,6 +22,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class WriterGroup {
     private static final long RECLAIM_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
 
+    /** A recording ends its own batch with each flush, so only one that has stopped flushing needs this. */
+    private static final int RECORDING_RECLAIM_INTERVAL_COUNT = 100;
+
     /** Outlasts a close during a mass roll-over, and ends before an unused connection does. */
     private static final long ROLL_OVER_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -31,7 +33,7 @@ public final class WriterGroup {
     final ClientLoop loop;
     final EventLoop eventLoop;
     final MetadataClient metadata;
-    final MemoryBudget budget;
+    final WriteBudget budget;
     final SuspectServers suspects;
     final FeedHistory feedHistory;
     final long streamBufferBytes;
@@ -49,12 +51,13 @@ public final class WriterGroup {
     private final Runnable exhaustionHandler;
     private final Set<ChunkWriter> writers = new LinkedHashSet<>();
     private final AtomicBoolean isReclaiming = new AtomicBoolean();
+    private long reclaimCount;
 
     /** Creates a group that runs {@code exhaustionHandler}, on any thread, when a writer waits for {@code budget}. */
     public WriterGroup(
             ClientLoop loop,
             MetadataClient metadata,
-            MemoryBudget budget,
+            WriteBudget budget,
             SuspectServers suspects,
             FeedHistory feedHistory,
             long streamBufferBytes,
@@ -79,19 +82,19 @@ public final class WriterGroup {
     }
 
     /** Applies a create or append edit, and returns the writer of the lease that it grants. */
-    public CompletableFuture<AsyncWriter> openWriter(Token token, String path, EditRequest.Builder edit) {
+    public CompletableFuture<AsyncWriter> openWriter(
+            Token token, String path, EditRequest.Builder edit, WriterRole role) {
         writerCount.incrementAndGet();
-        String feedName = FeedHistory.findFeedName(edit.getCreate());
         var result = new CompletableFuture<AsyncWriter>();
         MetadataRequest.Builder request = MetadataRequest.newBuilder().setEdit(edit);
-        PreferredPipelines pipelines = takeReleasedPipelines(request);
+        PreferredPipelines pipelines = takeReleasedPipelines(request, role);
         CompletableFuture<MetadataClient.EditOutcome> outcome =
                 metadata.withToken(token).applyEdit(request.build());
         outcome.whenComplete((value, error) -> {
             if (error != null) {
                 writerCount.decrementAndGet();
                 result.completeExceptionally(error);
-            } else if (!loop.trySubmit(() -> startWriter(path, feedName, value, pipelines, result))) {
+            } else if (!loop.trySubmit(() -> startWriter(path, role, value, pipelines, result))) {
                 result.completeExceptionally(Failures.createClientClosed());
             }
         });
@@ -133,8 +136,8 @@ public final class WriterGroup {
     }
 
     /** Acquires {@code byteCount} and returns true, or runs {@code grantHandler} on the loop once it is acquired. */
-    boolean acquireOrWait(long byteCount, Runnable grantHandler) {
-        if (budget.acquireOrWait(byteCount, () -> loop.trySubmit(grantHandler))) {
+    boolean acquireOrWait(WriteBuffer buffer, long byteCount, Runnable grantHandler) {
+        if (budget.acquireOrWait(buffer, byteCount, () -> loop.trySubmit(grantHandler))) {
             return true;
         }
         exhaustionHandler.run();
@@ -153,8 +156,10 @@ public final class WriterGroup {
     }
 
     /** If a recording has just closed, makes {@code request} allocate the first of its pipelines, and returns the others. */
-    private PreferredPipelines takeReleasedPipelines(MetadataRequest.Builder request) {
-        PreferredPipelines pipelines = releasedPipelines.poll();
+    private PreferredPipelines takeReleasedPipelines(MetadataRequest.Builder request, WriterRole role) {
+        // The leader admits this allocation as a recording's.
+        PreferredPipelines pipelines =
+                role.kind() == WriterRole.Kind.UNPUBLISHED_FILE ? null : releasedPipelines.poll();
         if (pipelines == null) {
             return new PreferredPipelines(List.of());
         }
@@ -166,12 +171,12 @@ public final class WriterGroup {
 
     private void startWriter(
             String path,
-            String feedName,
+            WriterRole role,
             MetadataClient.EditOutcome outcome,
             PreferredPipelines pipelines,
             CompletableFuture<AsyncWriter> result) {
         pipelines.recordAllocation(outcome.firstPipeline(), eventLoop.getNanoTime());
-        var writer = new ChunkWriter(this, outcome.session(), outcome.result().getLease(), path, feedName, pipelines);
+        var writer = new ChunkWriter(this, outcome.session(), outcome.result().getLease(), path, role, pipelines);
         writers.add(writer);
         writer.closeResult.whenComplete((value, error) -> outcome.session().removeWriter());
         loop.addOperation(writer);
@@ -186,9 +191,13 @@ public final class WriterGroup {
         eventLoop.schedule(RECLAIM_INTERVAL_NANOS, () -> {
             isReclaiming.set(false);
             if (budget.hasWaiters()) {
+                boolean includesRecordings = ++reclaimCount % RECORDING_RECLAIM_INTERVAL_COUNT == 0
+                        || !budget.hasRoom(WriteBudget.Priority.RECORDING);
                 for (ChunkWriter writer : List.copyOf(writers)) {
-                    writer.buffer.finishOpenBatch();
-                    writer.advanceStream();
+                    if (includesRecordings || writer.buffer.getPriority() != WriteBudget.Priority.RECORDING) {
+                        writer.buffer.finishOpenBatch();
+                        writer.advanceStream();
+                    }
                 }
                 startReclaiming();
             }

@@ -2,6 +2,7 @@ package io.leasefs.client.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leasefs.client.write.WriteBuffer.Blockage;
 import io.leasefs.protocol.wire.AllocatePipeline;
 import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.StreamPace.Kind;
@@ -12,7 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class PaceMeterTest {
     private final FeedHistory history = new FeedHistory();
-    private PaceMeter meter = new PaceMeter(history, "", 0);
+    private PaceMeter meter = new PaceMeter(history, WriterRole.VISIBLE_FILE, 0);
     private long nowMillis;
     private long offset;
 
@@ -35,7 +36,7 @@ class PaceMeterTest {
 
     @Test
     void givesGreedyNamedFeedNoRateButNeverHasItRefused() {
-        meter = new PaceMeter(history, "/camera", 0);
+        meter = new PaceMeter(history, WriterRole.forNamedFeed("/camera"), 0);
 
         writeBlocks(100, 1 << 20, 41, 40);
 
@@ -53,10 +54,33 @@ class PaceMeterTest {
         assertThat(meter.getPace().getBytesPerSecond()).isEqualTo(100_000);
     }
 
+    @Test
+    void takesLiveInputThatOnlyBeganSlowlyForBulk() {
+        meter = new PaceMeter(history, WriterRole.forLiveInput("/upload"), 0);
+        writeBlocks(5, 100_000, 1000, 20);
+        writeBlocks(50, 1 << 20, 21, 20);
+        assertThat(describeLoad().getIsBulk()).as("a possible catch-up").isFalse();
+
+        writeBlocks(200, 1 << 20, 21, 20);
+
+        assertThat(describeLoad().getIsBulk()).isTrue();
+        assertThat(meter.lacksLiveSource()).isTrue();
+    }
+
+    @Test
+    void takesStreamAboveTheFeedRateForBulkThroughoutEachPeriod() {
+        writeBlocks(20, 1 << 20, 40, 1);
+
+        for (int index = 0; index < 100; index++) {
+            writeBlocks(1, 1 << 20, 40, 1);
+            assertThat(describeLoad().getIsBulk()).isTrue();
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"", "/camera"})
     void passesAgeToOneNextFile(String feedName) {
-        meter = new PaceMeter(history, feedName, 0);
+        meter = new PaceMeter(history, getRole(feedName), 0);
         writeBlocks(60, 100_000, 1000, 20);
 
         meter.endStream(nowMillis * 1_000_000);
@@ -82,13 +106,17 @@ class PaceMeterTest {
     }
 
     private boolean isRefusable(CreateFile.Builder request) {
-        meter = new PaceMeter(history, FeedHistory.findFeedName(request.build()), 0);
-        meter.observeStream(new WriteBuffer.State(1000, 1000, false, false, true), false, false, 0);
+        meter = new PaceMeter(history, WriterRole.forCreation(request.build()), 0);
+        meter.observeStream(new WriteBuffer.State(1000, 1000, false, false, true), Blockage.NONE, false, 0);
         return describeLoad().getIsNewLoad() || describeLoad().getIsBulk();
     }
 
+    private static WriterRole getRole(String feedName) {
+        return feedName.isEmpty() ? WriterRole.VISIBLE_FILE : WriterRole.forNamedFeed(feedName);
+    }
+
     private void startFile(String feedName) {
-        meter = new PaceMeter(history, feedName, 0);
+        meter = new PaceMeter(history, getRole(feedName), 0);
         offset = 0;
         writeBlocks(1, 100_000, 1000, 20);
     }
@@ -103,8 +131,8 @@ class PaceMeterTest {
         for (int index = 0; index < count; index++) {
             offset += blockBytes;
             var state = new WriteBuffer.State(offset, offset, true, false, false);
-            meter.observeStream(state, false, false, nowMillis * 1_000_000);
-            meter.observeStream(state, false, true, (nowMillis + latencyMillis) * 1_000_000);
+            meter.observeStream(state, Blockage.NONE, false, nowMillis * 1_000_000);
+            meter.observeStream(state, Blockage.NONE, true, (nowMillis + latencyMillis) * 1_000_000);
             nowMillis += intervalMillis;
         }
     }

@@ -8,6 +8,7 @@ import com.google.common.cache.RemovalNotification;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.LeaseFsOutputStream;
+import io.leasefs.client.write.WriterRole;
 import io.leasefs.http.HttpStatusException;
 import io.leasefs.http.PauseDetector;
 import io.leasefs.protocol.error.LeaseFsException;
@@ -43,7 +44,15 @@ final class TusSessions {
             Token token,
             UploadId id,
             boolean isLive,
-            @Nullable String feedName) {}
+            @Nullable String feedName) {
+        /** Returns the role that the creation has given the upload. */
+        WriterRole getRole() {
+            if (feedName != null) {
+                return WriterRole.forNamedFeed(feedName);
+            }
+            return isLive ? WriterRole.forLiveInput(id.getPath()) : WriterRole.UNPUBLISHED_FILE;
+        }
+    }
 
     private record Target(Token token, String path) {}
 
@@ -203,7 +212,7 @@ final class TusSessions {
         ResumeUpload.Builder request =
                 ResumeUpload.newBuilder().setUpload(key.id()).setOffset(status.getOffset());
         LeaseFsOutputStream output =
-                sharedClient.withToken(key.token()).getUploadClient().resumeUpload(request.build());
+                sharedClient.withToken(key.token()).getUploadClient().resumeUpload(request.build(), key.getRole());
         return new TusSession(
                 new UploadWriter(
                         sharedClient.withToken(key.token()),

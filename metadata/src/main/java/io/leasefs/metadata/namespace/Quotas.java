@@ -7,7 +7,6 @@ import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import io.leasefs.metadata.namespace.TokenTable.TokenEntry;
 import io.leasefs.metadata.wire.DirectoryAttributes;
-import io.leasefs.metadata.wire.FeedRecord;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.config.ByteCounts;
 import io.leasefs.protocol.error.LeaseFsException;
@@ -48,12 +47,14 @@ public final class Quotas {
 
     private record Limit(DirectoryInode directory, FilePath path) {}
 
+    private record Utilization(DirectoryInode directory, double fraction) {}
+
     Quotas(Namespace namespace) {
         this.namespace = namespace;
     }
 
     /** Refuses a chunk for a bulk writer below a directory that has reached its byte limit. */
-    public void checkAllocation(FileInode file, boolean isBulk, FeedTable feeds) throws LeaseFsException {
+    public void checkAllocation(FileInode file, boolean isBulk) throws LeaseFsException {
         if (directoryIds.isEmpty()) {
             return;
         }
@@ -63,17 +64,12 @@ public final class Quotas {
                 Namespace.Target target = findTarget(publication);
                 for (Limit limit : listLimits(target.path())) {
                     // The writer asks for a chunk ahead of its bytes, and the close refuses a file that does not fit.
-                    checkBytes(limit, -getReplacedBytes(target));
+                    checkWrite(limit, publication, target, TreeUsage.getByteCount(file), 0);
                 }
             }
             return;
         }
-        FeedRecord feed = feeds.findFeed(file.id());
-        // The catch-up of a named feed can look like a bulk write.
-        boolean isNamed = feed != null
-                && feed.getOpenFileIdsList().contains(file.id())
-                && (feed.getHasOwnName() || feed.getRecorderId() != 0);
-        if (isBulk && !isNamed) {
+        if (isBulk) {
             for (DirectoryInode directory : listLimitedAncestors(file)) {
                 checkBytes(describeLimit(directory), 0);
             }
@@ -96,15 +92,16 @@ public final class Quotas {
 
     /** Sets {@code quotas}, and returns the paths of those among them that have reached a limit. */
     public List<String> describeQuotas(ClusterStatus.Builder status) {
-        List<DirectoryInode> fullest = directoryIds
+        List<Utilization> fullest = directoryIds
                 .longStream()
                 .mapToObj(namespace::getDirectory)
                 .filter(namespace::isLive)
-                .collect(Comparators.greatest(MAX_STATUS_COUNT, Comparator.comparingDouble(Quotas::getUsedFraction)));
-        fullest.forEach(directory -> status.addQuotas(describeQuota(directory)));
+                .map(directory -> new Utilization(directory, getUsedFraction(directory)))
+                .collect(Comparators.greatest(MAX_STATUS_COUNT, Comparator.comparingDouble(Utilization::fraction)));
+        fullest.forEach(entry -> status.addQuotas(describeQuota(entry.directory())));
         return fullest.stream()
-                .filter(directory -> getUsedFraction(directory) >= 1)
-                .map(namespace::describeInode)
+                .filter(entry -> entry.fraction() >= 1)
+                .map(entry -> namespace.describeInode(entry.directory()))
                 .toList();
     }
 
@@ -144,16 +141,16 @@ public final class Quotas {
             return;
         }
         // A new file needs room for a byte. What a file has sealed is counted as pending already.
-        long addedBytes = closedFile == null
-                ? 1
-                : closedFile.flushPoint() - TreeUsage.measureInode(namespace.findInode(closedFile.id())).byteCount;
+        long countedBytes =
+                closedFile == null ? 0 : TreeUsage.measureInode(namespace.findInode(closedFile.id())).byteCount;
+        long addedBytes = closedFile == null ? 1 : closedFile.flushPoint() - countedBytes;
         for (Limit limit : listLimits(target.path())) {
             if (target.inode() == null && request.getObject().getPartNumber() == 0) {
                 checkFileCount(limit, 1);
             }
             // The parts of a completion have been counted.
             if (!isCompletion(request)) {
-                checkBytes(limit, addedBytes - getReplacedBytes(target));
+                checkWrite(limit, request, target, countedBytes, addedBytes);
             }
         }
     }
@@ -320,6 +317,28 @@ public final class Quotas {
                 .build();
     }
 
+    /**
+     * A replacement needs room for the difference, and none if it is not larger. The parts of a multipart upload together replace its object.
+     *
+     * @param countedBytes the bytes of the file that the usage includes already
+     */
+    private void checkWrite(
+            Limit limit, CreateFile request, Namespace.Target target, long countedBytes, long addedBytes)
+            throws LeaseFsException {
+        if (namespace.getLogFormatVersion() < LogFormat.VERSION_9) {
+            checkBytes(limit, addedBytes - getReplacedBytes(target.inode()));
+            return;
+        }
+        DirectoryInode upload = request.getObject().getPartNumber() == 0
+                ? null
+                : namespace.getMultipartUploads().findUpload(request.getObject().getUploadId());
+        Inode replaced = upload == null ? target.inode() : namespace.findPath(target.path());
+        long length = countedBytes + addedBytes + (upload == null ? 0 : upload.getUsage().byteCount);
+        if (!(replaced instanceof FileInode) || length > getReplacedBytes(replaced)) {
+            checkBytes(limit, addedBytes - getReplacedBytes(replaced));
+        }
+    }
+
     private void checkBytes(Limit limit, long addedBytes) throws LeaseFsException {
         Quota quota = limit.directory().attributes().getQuota();
         long usedBytes = limit.directory().getUsage().byteCount + getPendingBytes(limit.path());
@@ -346,8 +365,8 @@ public final class Quotas {
         }
     }
 
-    private static long getReplacedBytes(Namespace.Target target) {
-        return target.inode() instanceof FileInode file ? TreeUsage.getByteCount(file) : 0;
+    private static long getReplacedBytes(@Nullable Inode replaced) {
+        return replaced instanceof FileInode file ? TreeUsage.getByteCount(file) : 0;
     }
 
     private static boolean isRecording(CreateFile request) {
@@ -358,11 +377,14 @@ public final class Quotas {
         return request.getObject().getUploadId() != 0 && request.getObject().getPartNumber() == 0;
     }
 
-    private static double getUsedFraction(DirectoryInode directory) {
+    private double getUsedFraction(DirectoryInode directory) {
         Quota quota = directory.attributes().getQuota();
         TreeUsage usage = directory.getUsage();
+        long pendingBytes = pendingBytesByPathHash.isEmpty()
+                ? 0
+                : getPendingBytes(describeLimit(directory).path());
         return Math.max(
-                quota.hasMaxBytes() ? (usage.byteCount + 1.0) / (quota.getMaxBytes() + 1.0) : 0,
+                quota.hasMaxBytes() ? (usage.byteCount + pendingBytes + 1.0) / (quota.getMaxBytes() + 1.0) : 0,
                 quota.hasMaxFiles() ? (usage.fileCount + 1.0) / (quota.getMaxFiles() + 1.0) : 0);
     }
 }

@@ -243,8 +243,9 @@ final class RequestHandler {
     private Read createAllocation(AllocatePipeline request) {
         return response -> {
             FileInode file = state.getFileEditor().getLeasedFile(request.getLease());
-            state.getNamespace().getQuotas().checkAllocation(file, request.getIsBulk(), state.getFeeds());
-            return response.setPipeline(choosePipeline(request));
+            AllocatePipeline classified = storage.getLeader().classifyAllocation(file, request);
+            state.getNamespace().getQuotas().checkAllocation(file, classified.getIsBulk());
+            return response.setPipeline(choosePipeline(classified));
         };
     }
 

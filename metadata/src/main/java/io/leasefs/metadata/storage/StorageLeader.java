@@ -54,6 +54,7 @@ public final class StorageLeader implements ReportListener {
     private final ServerMonitor monitor;
     private final CopyScheduler copies;
     private final CapacityMonitor capacity;
+    private final RecordingClassifier recordings;
     private final WriteAdmission admission;
     private final ScanScheduler scans;
     private final SalvageManager salvage;
@@ -103,7 +104,8 @@ public final class StorageLeader implements ReportListener {
         copies = new CopyScheduler(scope);
         scans = new ScanScheduler(scope);
         capacity = new CapacityMonitor(scope, copies);
-        admission = new WriteAdmission(scope, copies.getBudget(), monitor::isViewComplete);
+        recordings = new RecordingClassifier(scope.state(), scope.getNanos());
+        admission = new WriteAdmission(scope, recordings, copies.getBudget(), monitor::isViewComplete);
         var deletes = new PendingDeletes(scope);
         salvage = new SalvageManager(scope, monitor::isViewComplete, sweeper, scans, copies);
         unknownReplicas = new UnknownReplicas(scope, deletes, salvage);
@@ -287,6 +289,11 @@ public final class StorageLeader implements ReportListener {
                     VerifyReplica.newBuilder().setFileId(request.getFileId()).setChunkIndex(request.getChunkIndex());
             scope.commands().addCommand(stream, command -> command.addVerifications(verification));
         }
+    }
+
+    /** See {@link RecordingClassifier#classifyAllocation}. */
+    public AllocatePipeline classifyAllocation(FileInode file, AllocatePipeline request) throws LeaseFsException {
+        return recordings.classifyAllocation(file, request, scope.getNanos());
     }
 
     /** Throws if the writer would take what the running feeds need. */

@@ -14,28 +14,25 @@ import io.leasefs.protocol.wire.AllocatePipeline;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.FeedLoad;
-import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /** Refuses the writers that would take the disk time or the space of the running feeds. It never refuses a feed that is running. */
 final class WriteAdmission {
-    /** The headroom outlasts a stall of the feeds, during which no server reports their rate. */
-    private static final long FEED_MEMORY_NANOS = Duration.ofMinutes(10).toNanos();
-
     private final LeaderScope scope;
+    private final RecordingClassifier recordings;
     private final SpaceBudget budget;
     private final BooleanSupplier canDeleteReplicas;
     private List<ServerState> overloadedServers = List.of();
     private int usableServerCount;
     private long feedBytesPerSecond;
     private long excessBytesPerSecond;
-    private @Nullable Long lastFeedNanoTime;
 
-    WriteAdmission(LeaderScope scope, SpaceBudget budget, BooleanSupplier canDeleteReplicas) {
+    WriteAdmission(
+            LeaderScope scope, RecordingClassifier recordings, SpaceBudget budget, BooleanSupplier canDeleteReplicas) {
         this.canDeleteReplicas = canDeleteReplicas;
         this.scope = scope;
+        this.recordings = recordings;
         this.budget = budget;
     }
 
@@ -54,7 +51,7 @@ final class WriteAdmission {
             excessBytesPerSecond += load.getExcessBytesPerSecond() / Protocols.REPLICA_COUNT;
         }
         if (feedBytesPerSecond > 0) {
-            lastFeedNanoTime = scope.getNanos();
+            recordings.recordFeedActivity(scope.getNanos());
         }
     }
 
@@ -100,8 +97,7 @@ final class WriteAdmission {
     }
 
     private boolean isHeadroomReached(double trashBytes) {
-        return lastFeedNanoTime != null
-                && scope.getNanos() - lastFeedNanoTime < FEED_MEMORY_NANOS
+        return recordings.hasRecentFeed(scope.getNanos())
                 && usableServerCount >= Protocols.REPLICA_COUNT
                 && budget.getUsableBytes() + trashBytes < budget.getHeadroomBytes();
     }

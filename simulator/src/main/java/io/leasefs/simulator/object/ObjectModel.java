@@ -132,9 +132,10 @@ final class ObjectModel {
         String path = creation.getPath();
         boolean isNew = !filesByPath.containsKey(path);
         checkInvariant(isNew || creation.getOverwrite(), ATOMICITY, "%s was replaced despite If-None-Match", path);
+        boolean isLarger = isNew || length > requireNonNull(filesByPath.get(path)).length;
         removeObject(path);
         addFile(path, new ModelFile(fileId, length, false));
-        checkQuota(path, isNew, object.getUploadId() == 0);
+        checkQuota(path, isNew, isLarger && object.getUploadId() == 0);
     }
 
     private void renameFile(Rename request) {
