@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.Empty;
+import io.leasefs.testkit.Envelope;
 import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.servers.ClusterOptions;
 import io.leasefs.testkit.servers.SimulatedChunkServer;
@@ -74,6 +75,8 @@ class ZoneChangeTest extends ScenarioFixture {
     void writerThatCannotReachSecondZoneContinuesInTheFirst() throws IOException {
         startCluster(ClusterOptions.DEFAULT.withServerCounts(3, 8).withZoneCount(2));
         Recording recording = startRecording(100);
+        runForSeconds(15);
+        List<Envelope> endings = recordSends(Messages.matchCommand(command -> command.getEndedPipelineIdsCount() > 0));
         network.partitionHosts(
                 listServers("zone-2").stream().map(SimulatedNode::getHost).toList(),
                 Stream.concat(Stream.of(recording.getClient()), listServers("zone-1").stream())
@@ -82,6 +85,8 @@ class ZoneChangeTest extends ScenarioFixture {
         recording.flushBytes(100);
 
         flushPromptly(recording, 120);
+
+        assertThat(endings).isEmpty();
 
         network.removePartitions();
     }
