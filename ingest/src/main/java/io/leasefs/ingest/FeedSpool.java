@@ -246,6 +246,7 @@ final class FeedSpool {
                 context.settings().clusterId(),
                 createFileNames(definition, isMatroska ? ".mkv" : ".ts"),
                 definition.getDirectory(),
+                true,
                 role,
                 isMatroska ? InputFormat.MATROSKA : InputFormat.MPEGTS,
                 true,

@@ -382,6 +382,7 @@ public final class FeedRecorder {
                     settings.names().pattern(),
                     authority == Authority.FEED ? settings.getOpenMode() : OpenMode.NONE,
                     settings.feedName(),
+                    settings.isFeedNamed(),
                     !input.isRegularFile(),
                     listener::onFlush);
         }

@@ -8,6 +8,7 @@ import java.time.Duration;
 /**
  * What a {@link FeedRecorder} records, and how.
  *
+ * @param isFeedNamed whether the user has chosen {@code feedName}, so that even an unspooled file is a recording at any rate
  * @param isSpooled false if the storage does not outlive the recorder, which then writes one file with the unchanged input
  * @param shouldAppend whether that one file exists already
  * @param mayFlushBetweenKeyFrames whether a flush that is due never waits for a key frame
@@ -17,6 +18,7 @@ public record RecorderSettings(
         String clusterId,
         FileNames names,
         String feedName,
+        boolean isFeedNamed,
         Role role,
         InputFormat format,
         boolean isSpooled,
@@ -40,6 +42,7 @@ public record RecorderSettings(
                 clusterId,
                 names,
                 feedName,
+                isFeedNamed,
                 newRole,
                 format,
                 isSpooled,

@@ -75,6 +75,7 @@ final class RecorderHost implements RecorderListener {
                 CLUSTER_ID,
                 names,
                 names.pattern(),
+                false,
                 role,
                 format,
                 isSpooled,

@@ -148,6 +148,7 @@ public final class RecordCommand extends Subcommand {
                 config.clusterId(),
                 names,
                 feed,
+                feedName.isPresent(),
                 shouldDrain ? Role.DRAIN : shouldTakeOver ? Role.STANDBY : Role.RECORD,
                 format,
                 isSpooled(),

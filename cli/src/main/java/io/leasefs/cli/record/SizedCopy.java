@@ -58,7 +58,13 @@ final class SizedCopy {
             } else {
                 boolean isLive = !Files.isRegularFile(Path.of("/dev/stdin"));
                 copyToFile(new SingleFile(
-                        client.getAsyncClient(), path, settings.getOpenMode(), settings.feedName(), isLive, _ -> {}));
+                        client.getAsyncClient(),
+                        path,
+                        settings.getOpenMode(),
+                        settings.feedName(),
+                        settings.isFeedNamed(),
+                        isLive,
+                        _ -> {}));
             }
         }
         if (inputError != null) {

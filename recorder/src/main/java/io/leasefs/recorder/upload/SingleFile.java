@@ -40,6 +40,7 @@ public final class SingleFile implements Destination {
     private final String path;
     private final OpenMode mode;
     private final String feedName;
+    private final boolean isFeedNamed;
     private final boolean isLive;
     private final LongConsumer lengthListener;
     private final FileOpener unparsedOpener;
@@ -51,6 +52,7 @@ public final class SingleFile implements Destination {
     /**
      * Opens no file yet.
      *
+     * @param isFeedNamed whether the file is a recording at any rate, and not only at a live pace
      * @param isLive whether the file joins its feed, so that the cluster monitors it
      * @param lengthListener gets the length of the file if that is closed without input
      */
@@ -59,17 +61,19 @@ public final class SingleFile implements Destination {
             String path,
             OpenMode mode,
             String feedName,
+            boolean isFeedNamed,
             boolean isLive,
             LongConsumer lengthListener) {
         this.client = client;
         this.path = path;
         this.mode = mode;
         this.feedName = feedName;
+        this.isFeedNamed = isFeedNamed;
         this.isLive = isLive;
         this.lengthListener = lengthListener;
         membership = writer.thenApply(opened -> FeedMembership.createNamed(client, feedName, opened.getFileId()));
         unparsedOpener = new FileOpener(
-                new FeedClient(client), new FileNames(path, 0), FileNames.UNPARSED_SUFFIX, this::createFile);
+                new FeedClient(client), new FileNames(path, 0), FileNames.UNPARSED_SUFFIX, this::createUnparsedFile);
     }
 
     /** Returns the writer, once {@link #acquireAccess} has opened the file. */
@@ -167,24 +171,36 @@ public final class SingleFile implements Destination {
     private CompletableFuture<AsyncWriter> openWriter() {
         return switch (mode) {
             case CREATE, NONE -> createFile(path);
-            case APPEND -> client.appendFile(path);
+            case APPEND -> openForAppend();
             case TAKE_OVER_EXISTING -> takeOverFile();
             case TAKE_OVER -> retryAfterError(takeOverFile(), ErrorCode.NOT_FOUND, () -> createFile(path));
         };
     }
 
     private CompletableFuture<AsyncWriter> createFile(String filePath) {
+        if (isFeedNamed) {
+            return new FeedClient(client).createNamedFeedFile(filePath);
+        }
         return isLive
-                ? new FeedClient(client).createNamedFeedFile(filePath)
+                ? new FeedClient(client).createLiveInputFile(filePath)
                 : client.createFile(filePath, CREATE_OPTIONS);
+    }
+
+    /** It continues a live recording, which a quota must not end. */
+    private CompletableFuture<AsyncWriter> createUnparsedFile(String filePath) {
+        return isLive ? new FeedClient(client).createNamedFeedFile(filePath) : createFile(filePath);
+    }
+
+    private CompletableFuture<AsyncWriter> openForAppend() {
+        return isFeedNamed ? new FeedClient(client).appendToNamedFeed(feedName, path) : client.appendFile(path);
     }
 
     /** It tries to append first, so that a refusal for another reason, such as a legal hold, fences nobody. */
     private CompletableFuture<AsyncWriter> takeOverFile() {
         return retryAfterError(
-                client.appendFile(path),
+                openForAppend(),
                 ErrorCode.LEASE_HELD,
-                () -> client.recoverLease(path).thenCompose(_ -> client.appendFile(path)));
+                () -> client.recoverLease(path).thenCompose(_ -> openForAppend()));
     }
 
     private static <T> CompletableFuture<T> retryAfterError(
