@@ -159,6 +159,27 @@ class ConditionalRequestTest extends EmbeddedGatewayTestCase {
                 .isEqualTo(expectedStatus >= 400);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, 201", "true, 412"})
+    void entityTagConditionFollowsOnlyTheEntityTag(boolean isReopened, int expectedStatus) throws Exception {
+        String path = directory + "/a.m3u8";
+        gateway.putFile(path, CONTENT);
+        long timeMillis = gateway.client.getStatus(path).modificationTimeMillis();
+        String entityTag = getHeader(gateway.getPath(path), "ETag");
+        String headers = "If-Match: %s\r\nTransfer-Encoding: chunked\r\nExpect: 100-continue\r\n".formatted(entityTag);
+        try (RawConnection upload = gateway.startRequest("PUT", path, headers)) {
+            assertThat(upload.readStatus()).isEqualTo(100);
+            upload.readHeaders();
+            if (isReopened) {
+                gateway.client.appendFile(path).close();
+            }
+            gateway.client.setModificationTime(path, isReopened ? timeMillis : 1000);
+            assertThat(getHeader(gateway.getPath(path), "ETag").equals(entityTag)).isEqualTo(!isReopened);
+            upload.writeChunk(new byte[0]);
+            assertThat(upload.readStatus()).isEqualTo(expectedStatus);
+        }
+    }
+
     @Test
     void checksConditionAgainWhenUploadCompletes() throws Exception {
         String path = directory + "/a.m3u8";

@@ -113,6 +113,9 @@ public final class EditConditions {
         Precondition.Builder precondition = Precondition.newBuilder().setInodeId(status.inodeId());
         if (!status.isDirectory() && !status.isOpen()) {
             precondition.setLength(status.length()).setModificationTimeMillis(status.modificationTimeMillis());
+            if (conditions.requiresEntityTag(validators.entityTag())) {
+                precondition.setEpoch(status.writerEpoch());
+            }
         }
         return precondition.build();
     }

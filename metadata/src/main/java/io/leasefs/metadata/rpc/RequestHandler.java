@@ -302,13 +302,22 @@ final class RequestHandler {
                 : response;
     }
 
-    /** No quota exists before log version 8, and a recording must not wait for that version. */
+    /** An edit must not wait for a later log version because of a field that it works without. No quota exists before version 8. */
     private EditRequest removeUnloggableHint(EditRequest request) {
-        return request.getCreate().getIsInNamedFeed() && state.getLogFormatVersion() < LogFormat.VERSION_8
-                ? request.toBuilder()
-                        .setCreate(request.getCreate().toBuilder().clearIsInNamedFeed())
-                        .build()
-                : request;
+        if (state.getLogFormatVersion() >= LogFormat.VERSION_9) {
+            return request;
+        }
+        EditRequest.Builder result = request.toBuilder();
+        if (request.getCreate().getIsInNamedFeed() && state.getLogFormatVersion() < LogFormat.VERSION_8) {
+            result.getCreateBuilder().clearIsInNamedFeed();
+        }
+        if (request.getCreate().getPrecondition().hasEpoch()) {
+            result.getCreateBuilder().getPreconditionBuilder().clearEpoch();
+        }
+        if (request.getDelete().getPrecondition().hasEpoch()) {
+            result.getDeleteBuilder().getPreconditionBuilder().clearEpoch();
+        }
+        return result.build();
     }
 
     private MetadataResponse addPacketVersion(MetadataResponse response) {
