@@ -10,4 +10,4 @@
 
 **Cost.** A program that repeats `recoverLease` only after `TIMEOUT` must also do so after `OutcomeUnknownException`.
 
-**Tests.** `StalledOperationTest`.
+**Tests.** `StalledOperationTest`, for `recoverLease`.

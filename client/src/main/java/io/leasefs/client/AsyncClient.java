@@ -382,7 +382,9 @@ public final class AsyncClient {
                     EmptyTrashResult result = outcome.result().getEmptyTrash();
                     long entryCount = previousEntryCount + result.getPurgedEntryCount();
                     return result.hasContinuation()
-                            ? purgeEntries(result.getContinuation(), entryCount)
+                            ? Failures.convertTimeout(
+                                    purgeEntries(result.getContinuation(), entryCount),
+                                    "%d entries were purged".formatted(entryCount))
                             : CompletableFuture.completedFuture(entryCount);
                 });
     }

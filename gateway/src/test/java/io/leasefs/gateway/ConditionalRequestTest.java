@@ -174,7 +174,8 @@ class ConditionalRequestTest extends EmbeddedGatewayTestCase {
                 gateway.client.appendFile(path).close();
             }
             gateway.client.setModificationTime(path, isReopened ? timeMillis : 1000);
-            assertThat(getHeader(gateway.getPath(path), "ETag").equals(entityTag)).isEqualTo(!isReopened);
+            assertThat(getHeader(gateway.getPath(path), "ETag").equals(entityTag))
+                    .isEqualTo(!isReopened);
             upload.writeChunk(new byte[0]);
             assertThat(upload.readStatus()).isEqualTo(expectedStatus);
         }

@@ -341,7 +341,9 @@ public final class Namespace {
                 || (inode instanceof FileInode file
                         && !file.isOpen()
                         && file.flushPoint() == expected.getLength()
-                        && (expected.hasEpoch() ? file.epoch() == expected.getEpoch() : file.modificationTimeMillis() == expected.getModificationTimeMillis()));
+                        && (expected.hasEpoch()
+                                ? file.epoch() == expected.getEpoch()
+                                : file.modificationTimeMillis() == expected.getModificationTimeMillis()));
         if (inode == null || inode.id() != expected.getInodeId() || !isUnmodified) {
             throw LeaseFsException.create(PRECONDITION_FAILED, "%s was replaced or modified", path);
         }
