@@ -177,9 +177,18 @@ public final class TestFeed {
 
         /** Writes and flushes {@code bytes}, which arrive at {@code seconds}. */
         void writeBytes(byte[] bytes, double seconds) throws IOException {
+            writeUnflushed(bytes, seconds);
+            writer.startFlush();
+        }
+
+        void writeUnflushed(byte[] bytes, double seconds) throws IOException {
             nowMillis = getTime(seconds).toEpochMilli();
             writer.write(ByteBuffer.wrap(bytes));
+        }
+
+        void waitForFlush() {
             writer.startFlush();
+            lastFlush.join();
         }
 
         /** Writes MPEG-TS, each of whose PES packets arrives at its presentation time, counted from the first one. */

@@ -107,12 +107,11 @@ final class MatroskaRemuxer implements Remuxer {
             return ByteString.EMPTY;
         }
         // These are presentation times, which only key frames have in order.
-        if (isKeyFrame
-                || micros + shift.getShift() > (outputClusterTicks + Short.MAX_VALUE) * (first.tickNanos / 1e3)) {
+        if (isKeyFrame || shift.isJump(trackNumber, micros)) {
             shift.adjustShift(trackNumber, micros);
         }
         shift.recordFrame(trackNumber, micros, 0);
-        long ticks = Math.round((micros + shift.getShift()) / (first.tickNanos / 1e3));
+        long ticks = Math.round((micros + shift.getShift(trackNumber)) / (first.tickNanos / 1e3));
         if (outputClusterTicks < 0 || isVideoKeyFrame || Math.abs(ticks - outputClusterTicks) > MAX_CLUSTER_TICKS) {
             outputClusterTicks = Math.max(0, ticks);
             MatroskaParser.UNSIZED_CLUSTER.writeTo(output);

@@ -214,7 +214,7 @@ final class Mp4Remuxer implements Remuxer {
         Sample firstSample = part.samples.get(0);
         long startTime = Math.max(
                 0,
-                Math.round((convertToMicros(firstSample.time(), part.track) + shift.getShift())
+                Math.round((convertToMicros(firstSample.time(), part.track) + shift.getShift(track.id()))
                         / MICROS_PER_SECOND
                         * track.timescale()));
         Sample lastSample = part.samples.get(part.samples.size() - 1);

@@ -111,7 +111,7 @@ final class TransportStreamRemuxer implements Remuxer {
         if (marker != null) {
             marker.markByteStream(packet.getFramePayload());
         }
-        packet.shiftTimes(Math.round(shift.getShift() * (TransportStreamContainer.TICKS_PER_MILLI / 1000.0)));
+        packet.shiftTimes(Math.round(shift.getShift(pid) * (TransportStreamContainer.TICKS_PER_MILLI / 1000.0)));
         if (packet.getPayloadBytes() > 0) {
             countersByPid[pid]++;
         }

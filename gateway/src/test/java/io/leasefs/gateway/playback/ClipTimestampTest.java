@@ -1,0 +1,121 @@
+package io.leasefs.gateway.playback;
+
+import java.math.BigInteger;
+import static io.leasefs.gateway.playback.TestFeed.createRange;
+import static io.leasefs.gateway.playback.TestFeed.getSeconds;
+import static io.leasefs.gateway.playback.TestFeed.getTime;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Bytes;
+import io.leasefs.client.ClientConfig;
+import io.leasefs.client.CreateOptions;
+import io.leasefs.client.LeaseFsClient;
+import io.leasefs.client.LeaseFsInputStream;
+import io.leasefs.client.LeaseFsOutputStream;
+import io.leasefs.client.playback.Clip;
+import io.leasefs.client.playback.Footage;
+import io.leasefs.client.playback.Segment;
+import io.leasefs.client.playback.TimeRange;
+import io.leasefs.client.playback.Timeline;
+import io.leasefs.client.playback.UnplayableFootageException;
+import io.leasefs.gateway.playback.TestFeed.Format;
+import io.leasefs.gateway.playback.TestFeed.Source;
+import io.leasefs.gateway.playback.TestFeed.Upload;
+import io.leasefs.metadata.config.MetadataSettings;
+import io.leasefs.protocol.CaptureTime;
+import io.leasefs.protocol.error.NotFoundException;
+import io.leasefs.testkit.Clips;
+import io.leasefs.testkit.Programs;
+import io.leasefs.testkit.embedded.EmbeddedCluster;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The tracks of a clip stay continuous and in step when their timestamps jump. */
+class ClipTimestampTest extends FootageTestCase {
+    @ParameterizedTest
+    @CsvSource({"TS, 30, 0", "TS, -30, 0", "TS, 0, 30", "TS, 30, 30", "MKV, 30, 30", "MKV, 30, 0", "MKV, 0, 30"})
+    void continuesTracksAcrossJumpBetweenKeyFrames(Format format, int videoSeconds, int audioSeconds) throws Exception {
+        byte[] stream = Clips.encodeClip(8, Clips.H264_AND_AAC + " -bf 0 -sc_threshold 0 -output_ts_offset 100" + format.options);
+        if (format == Format.TS) {
+            shiftPackets(stream, videoSeconds, audioSeconds);
+        } else {
+            shiftBlocks(stream, videoSeconds, audioSeconds);
+        }
+        Upload upload = feed.startUpload(feed.encodeSource(format, 1, ""));
+        for (int offset = 0; offset < stream.length; offset += 1000) {
+            upload.writeBytes(Arrays.copyOfRange(stream, offset, Math.min(stream.length, offset + 1000)), 8.0 * offset / stream.length);
+        }
+        upload.writer.closeAtEnd();
+
+        byte[] clip = feed.readClip(createRange(-5, 20));
+
+        assertThat(listFrameTimes(clip, "v")).hasSize(200);
+        for (String track : List.of("v", "a")) {
+            List<Double> times = listFrameTimes(clip, track);
+            assertThat(times).isSorted();
+            assertThat(times.getLast() - times.getFirst()).as(track).isCloseTo(8, within(0.5));
+        }
+    }
+
+    /** Shifts the timestamps from second 3.5 on. Without B-frames, a PES packet has only one. */
+    private static void shiftPackets(byte[] stream, int videoSeconds, int audioSeconds) {
+        ByteBuffer buffer = ByteBuffer.wrap(stream);
+        for (int offset = 0; offset < stream.length; offset += 188) {
+            double seconds = TestFeed.readPresentationSeconds(stream, offset);
+            if (seconds >= 104.9) {
+                int shiftSeconds = (buffer.getShort(offset + 1) & 0x1FFF) == 0x100 ? videoSeconds : audioSeconds;
+                int ticks = (int) Math.round((seconds + shiftSeconds) * 90_000);
+                int payloadOffset = offset + ((stream[offset + 3] & 0x20) == 0 ? 4 : 5 + (stream[offset + 4] & 0xFF));
+                buffer.putInt(payloadOffset + 10, (ticks >> 15) << 17 | (ticks & 0x7FFF) << 1 | 0x10001);
+            }
+        }
+    }
+
+    /** Shifts the blocks from second 3.5 on, whose times count from that of their cluster. */
+    private static void shiftBlocks(byte[] stream, int videoSeconds, int audioSeconds) {
+        ByteBuffer buffer = ByteBuffer.wrap(stream);
+        long clusterMillis = 0;
+        while (buffer.hasRemaining()) {
+            long id = readVarint(buffer);
+            int size = (int) readVarint(buffer);
+            int bodyIndex = buffer.position();
+            if (id == 0x67) {
+                clusterMillis = new BigInteger(1, stream, bodyIndex, size).longValue();
+            } else if (id == 0x23 && clusterMillis + buffer.getShort(bodyIndex + 1) >= 103_500) {
+                int shiftSeconds = stream[bodyIndex] == (byte) 0x81 ? videoSeconds : audioSeconds;
+                buffer.putShort(bodyIndex + 1, (short) (buffer.getShort(bodyIndex + 1) + 1000 * shiftSeconds));
+            }
+            boolean isSegmentOrCluster = id == 0x08538067 || id == 0x0F43B675;
+            buffer.position(bodyIndex + (isSegmentOrCluster ? 0 : size));
+        }
+    }
+
+    private static long readVarint(ByteBuffer buffer) {
+        int firstByte = buffer.get() & 0xFF;
+        long value = firstByte - Integer.highestOneBit(firstByte);
+        for (int count = Integer.numberOfLeadingZeros(firstByte) - 24; count > 0; count--) {
+            value = value << 8 | (buffer.get() & 0xFF);
+        }
+        return value;
+    }
+}

@@ -1,0 +1,205 @@
+package io.leasefs.gateway.playback;
+
+import io.leasefs.client.LeaseFsClient;
+import io.leasefs.gateway.playback.NumberedStream.Unit;
+import io.leasefs.gateway.playback.TestFeed.Format;
+import io.leasefs.gateway.playback.TestFeed.Source;
+import io.leasefs.gateway.playback.TestFeed.Upload;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+
+/** Records a stream through random pauses, stalls, losses, roll-overs, reconnections and takeovers, and keeps a model of what it stores. */
+final class RandomFeed {
+    /** A frame was captured, and arrived at each recorder that has stored it, between these seconds. */
+    record Times(double min, double max) {
+        Times join(Times other) {
+            return new Times(Math.min(min, other.min), Math.max(max, other.max));
+        }
+    }
+
+    /** The stored video frames whose group of pictures is stored up to them. */
+    final NavigableMap<Integer, Times> pictures = new TreeMap<>();
+
+    final Map<Integer, Times> videoTimes = new HashMap<>();
+    final Map<Integer, Times> audioTimes = new HashMap<>();
+    final List<String> events = new ArrayList<>();
+
+    /** A file has started between key frames, which the leader's listing does not show. */
+    boolean hasInexactTimeline;
+
+    double nowSeconds;
+
+    private final NumberedStream stream;
+    private final List<Unit> units;
+    private final TestFeed feed;
+    private final LeaseFsClient client;
+    private final Random random;
+    private final Source source;
+    private Upload upload;
+    private boolean needsHeader = true;
+    private int index;
+
+    /** The capture time of a frame exceeds its timestamp by this much. */
+    private double delaySeconds;
+
+    RandomFeed(NumberedStream stream, TestFeed feed, LeaseFsClient client, Random random) throws IOException {
+        this.stream = stream;
+        this.units = stream.units;
+        this.feed = feed;
+        this.client = client;
+        this.random = random;
+        source = new Source(stream.format, new byte[0], List.of(), List.of());
+        upload = feed.startUpload(source);
+    }
+
+    void recordFeed() throws IOException {
+        while (true) {
+            int firstIndex = index;
+            writeUnits(findUnit(index, random.nextInt(40, 150)));
+            if (getNumber(index) >= NumberedStream.FRAME_COUNT - 200) {
+                break;
+            }
+            switch (random.nextInt(6)) {
+                case 0 -> pauseSource();
+                case 1 -> stallNetwork();
+                case 2 -> loseFrames();
+                case 3 -> rollOver();
+                case 4 -> reconnect();
+                default -> takeOver(firstIndex);
+            }
+        }
+        upload.writer.closeAtEnd();
+    }
+
+    private void pauseSource() throws IOException {
+        double pauseSeconds = random.nextDouble(3, 10);
+        addEvent("pause of %.1f s".formatted(pauseSeconds));
+        if (stream.format != Format.TS) {
+            writeUnit(pauseSeconds);
+        }
+        delaySeconds += pauseSeconds;
+    }
+
+    private void stallNetwork() throws IOException {
+        addEvent("stall");
+        nowSeconds += random.nextDouble(2.6, 4);
+        while (getNumber(index) / 25.0 + delaySeconds < nowSeconds) {
+            writeUnit(0);
+        }
+    }
+
+    private void loseFrames() {
+        int number = getNumber(index);
+        // The frame numbers of the stream have four bits, so they do not show every loss.
+        for (index = findUnit(index, random.nextInt(70, 110));
+                !stream.startsGroup(units.get(index))
+                        && Math.floorMod(getNumber(index) % stream.groupFrameCount - (number - 1) % stream.groupFrameCount, 16) <= 1; ) {
+            index++;
+        }
+        addEvent("loss from " + number);
+    }
+
+    private void rollOver() throws IOException {
+        do {
+            writeUnit(0);
+        } while (!stream.startsGroup(units.get(index)));
+        addEvent("roll-over");
+        upload.writer.closeAtEnd();
+        startUpload(feed.startUpload(source));
+    }
+
+    private void reconnect() throws IOException {
+        upload.writer.closeAtEnd();
+        index = findUnit(index, random.nextInt(20, 80));
+        while (random.nextInt(40) > 0 && !stream.startsGroup(units.get(index))) {
+            index++;
+        }
+        hasInexactTimeline |= !stream.startsGroup(units.get(index));
+        addEvent("reconnection");
+        startUpload(feed.startUpload(source));
+    }
+
+    /** The successor repeats the frames from a key frame after {@code firstIndex} on. */
+    private void takeOver(int firstIndex) throws IOException {
+        int keyIndex = index - 2;
+        while (keyIndex > firstIndex && !stream.startsGroup(units.get(keyIndex))) {
+            keyIndex--;
+        }
+        if (keyIndex <= firstIndex) {
+            return;
+        }
+        boolean isRecovered = random.nextBoolean();
+        boolean isAppended = random.nextBoolean();
+        double skewSeconds = random.nextDouble(-0.3, 0.3);
+        addEvent("takeover from %d (recovered %b, appended %b, skew %.2f s)".formatted(getNumber(keyIndex), isRecovered, isAppended, skewSeconds));
+        if (isRecovered) {
+            upload.waitForFlush();
+            client.recoverLease(upload.filePath);
+        } else {
+            upload.writer.closeAtEnd();
+        }
+        startUpload(isAppended ? feed.new Upload(source, upload.filePath, client.appendFile(upload.filePath)) : feed.startUpload(source));
+        int endIndex = index;
+        index = keyIndex;
+        delaySeconds += skewSeconds;
+        nowSeconds = 0;
+        writeUnits(endIndex);
+    }
+
+    private void startUpload(Upload nextUpload) {
+        upload = nextUpload;
+        needsHeader = true;
+    }
+
+    private void writeUnits(int endIndex) throws IOException {
+        while (index < endIndex) {
+            writeUnit(0);
+        }
+    }
+
+    /** A fragment or cluster arrives at its end, or {@code heldSeconds} later. */
+    private void writeUnit(double heldSeconds) throws IOException {
+        Unit unit = units.get(index++);
+        double startSeconds = unit.firstNumber() / 25.0 + delaySeconds;
+        nowSeconds = Math.max(nowSeconds, (stream.format == Format.TS ? startSeconds : unit.endNumber() / 25.0 + delaySeconds) + heldSeconds);
+        if (needsHeader) {
+            upload.writeUnflushed(stream.header, nowSeconds);
+            needsHeader = false;
+        }
+        upload.writeUnflushed(unit.bytes(), nowSeconds);
+        if (random.nextInt(stream.format == Format.TS ? 20 : 2) == 0) {
+            upload.writer.startFlush();
+        }
+        var times = new Times(startSeconds, nowSeconds);
+        unit.audioNumbers().forEach(number -> audioTimes.merge(number, times, Times::join));
+        for (int number = unit.firstNumber(); number < unit.endNumber(); number++) {
+            Times frameTimes = videoTimes.merge(number, times, Times::join);
+            if (number % stream.groupFrameCount == 0 || pictures.containsKey(number - 1)) {
+                pictures.put(number, frameTimes);
+            }
+        }
+    }
+
+    /** Returns the first unit that starts at least {@code frameCount} frames after the one at {@code startIndex}. */
+    private int findUnit(int startIndex, int frameCount) {
+        int endIndex = startIndex;
+        while (endIndex < units.size() && getNumber(endIndex) < getNumber(startIndex) + frameCount) {
+            endIndex++;
+        }
+        return endIndex;
+    }
+
+    private int getNumber(int unitIndex) {
+        return unitIndex < units.size() ? units.get(unitIndex).firstNumber() : NumberedStream.FRAME_COUNT;
+    }
+
+    private void addEvent(String description) {
+        events.add("%s at frame %d, second %.2f".formatted(description, getNumber(index), nowSeconds));
+    }
+}
