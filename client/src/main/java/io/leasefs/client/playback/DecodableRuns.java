@@ -41,11 +41,25 @@ final class DecodableRuns {
                         // A clip or playlist reports that.
                         return completedFuture(Optional.of(run));
                     }
-                    boolean isIndependent = keyFrame.offset() == run.startOffset() && !keyFrame.hasLeadingFrames();
-                    return (isIndependent ? completedFuture(Optional.<Run>empty()) : attachReference(run))
-                            .thenCompose(result ->
-                                    result.isPresent() ? completedFuture(result) : startAtPicture(run, keyFrame));
+                    if (keyFrame.offset() == run.startOffset() && !keyFrame.hasLeadingFrames()) {
+                        return startAtPicture(run, keyFrame);
+                    }
+                    return attachReference(run)
+                            .thenCompose(dependent -> dependent.isPresent()
+                                    ? completedFuture(dependent)
+                                    : startsWithKeyFrame(run)
+                                            .thenCompose(isComplete -> isComplete
+                                                    ? completedFuture(Optional.of(run))
+                                                    : startAtPicture(run, keyFrame)));
                 }));
+    }
+
+    /** The first key frame of an append has no mark if it precedes the program tables. */
+    private static CompletableFuture<Boolean> startsWithKeyFrame(Run run) {
+        return FrameReader.findFrame(run, run.startOffset(), frame -> true)
+                .thenApply(search -> search.match() != null
+                        && search.match().isPrimary()
+                        && search.match().isKeyFrame());
     }
 
     /** Release 0.4 also gave audio the marks of key frames while the video was missing. */

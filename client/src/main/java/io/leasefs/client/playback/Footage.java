@@ -225,6 +225,8 @@ public final class Footage {
 
     private List<Piece> planPieces(RunCatalog catalog, TimeRange range) throws IOException {
         TimeRange times = range.clampTo(limit);
-        return times.getDuration().isZero() ? List.of() : PiecePlanner.planPieces(catalog.getRuns(), times, false);
+        return times.getDuration().isZero()
+                ? List.of()
+                : PiecePlanner.planPieces(RecordingOrder.separateSkewedRecorders(catalog.getRuns()), times, false);
     }
 }

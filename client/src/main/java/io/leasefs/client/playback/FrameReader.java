@@ -55,11 +55,11 @@ final class FrameReader {
         return findFrame(run, startOffset, frame -> frame.isPrimary() && frame.isKeyFrame());
     }
 
-    /** Counts the primary frames of {@code run} from {@code startOffset} on. */
+    /** Counts the primary frames of {@code run} from the first key frame after {@code startOffset} on. */
     static CompletableFuture<Integer> countFrames(Run run, long startOffset) {
         var frameCount = new AtomicInteger();
         return findFrame(run, startOffset, frame -> {
-                    frameCount.addAndGet(frame.isPrimary() ? 1 : 0);
+                    frameCount.addAndGet(frame.isPrimary() && (frame.isKeyFrame() || frameCount.get() > 0) ? 1 : 0);
                     return false;
                 })
                 .thenApply(search -> frameCount.get());

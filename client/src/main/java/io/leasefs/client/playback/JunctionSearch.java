@@ -27,12 +27,15 @@ final class JunctionSearch {
     static final long MAX_LATENESS_MILLIS = 2500;
 
     /** The bound for the other direction, in which a match can only add frames. */
-    private static final long MAX_EARLINESS_MILLIS = 10_000;
+    static final long MAX_EARLINESS_MILLIS = 10_000;
 
     /** The first key frame of a connection can differ, as by its parameter sets. */
     private static final int MAX_ANCHOR_COUNT = 2;
 
     private static final int MAX_GROUP_COUNT = 32;
+
+    /** A key frame is searched this far into its fragment. */
+    private static final int MAX_FRAGMENT_BYTES = 8 << 20;
 
     /** {@code end} of {@code earlierRun} and {@code start} of the later run precede the same frame. */
     record Junction(Run earlierRun, Cut end, Cut start) {}
@@ -57,6 +60,15 @@ final class JunctionSearch {
                         anchors, anchor -> findFirstResult(earlierRuns, earlier -> searchRun(earlier, anchor))));
     }
 
+    /** Searches the last groups of {@code earlierRun} for the first key frames of {@code run}, whatever their times. */
+    static CompletableFuture<Optional<Junction>> findJunctionNearEnd(Run run, Run earlierRun) {
+        return listAnchors(run, run.getStart())
+                .thenCompose(anchors -> MarkSearch.findStart(earlierRun, earlierRun.endMillis() - MAX_EARLINESS_MILLIS)
+                        .thenCompose(start -> listGroups(earlierRun, start, earlierRun.endMillis()))
+                        .thenCompose(groups -> findFirstResult(
+                                anchors, anchor -> findFirstResult(groups, group -> searchGroup(group, anchor)))));
+    }
+
     /** Omits a frame that recurs, as in a still or looped picture, because it does not identify a moment. */
     private static CompletableFuture<List<Anchor>> listAnchors(Run run, Cut start) {
         return listGroups(run, start, start.timeMillis() + MAX_LATENESS_MILLIS).thenCompose(groups -> {
@@ -74,6 +86,14 @@ final class JunctionSearch {
                                 anchors.add(new Anchor(
                                         groups.get(index).start, frames.get(0).digest()));
                             }
+                            // Another muxer divides its fragments elsewhere, so only the key frame can be common.
+                            Cut cut = groups.get(index).start;
+                            frames.stream()
+                                    .filter(frame -> cut.hasLeadingFrames() && frame.innerOffset() > 0)
+                                    .limit(1)
+                                    .filter(frame -> digests.count(frame.digest()) == 1)
+                                    .forEach(frame -> anchors.add(
+                                            new Anchor(new Cut(cut.offset(), cut.timeMillis()), frame.digest())));
                         }
                         return anchors;
                     });
@@ -124,9 +144,12 @@ final class JunctionSearch {
             return start;
         }
         double fraction = isFirst ? 0 : (double) frame.index() / (group.end.offset() - start.offset());
+        long offset = start.offset() + frame.index();
         return new Cut(
-                start.offset() + frame.index(),
-                start.timeMillis() + (long) (fraction * (group.end.timeMillis() - start.timeMillis())));
+                offset,
+                start.timeMillis() + (long) (fraction * (group.end.timeMillis() - start.timeMillis())),
+                false,
+                frame.innerOffset() == 0 ? 0 : offset + frame.innerOffset());
     }
 
     /** Returns the groups from {@code start} on that begin by {@code maxMillis}, and at least two if the run has them. */
@@ -149,7 +172,8 @@ final class JunctionSearch {
     private static CompletableFuture<List<FrameDigest>> readDigests(Group group, long maxBytes) {
         Recording file = group.run.file();
         long offset = group.start.offset();
-        return file.readBytes(offset, (int) Math.min(maxBytes, group.end.offset() - offset))
+        long byteLimit = group.start.hasLeadingFrames() ? MAX_FRAGMENT_BYTES : maxBytes;
+        return file.readBytes(offset, (int) Math.min(byteLimit, group.end.offset() - offset))
                 .thenCombine(
                         group.run.getContainer(),
                         (bytes, container) -> container

@@ -291,7 +291,9 @@ final class PiecePlanner {
                         > FootageClient.waitForResult(FrameReader.countFrames(
                                 piece.run(), junction.end().offset()))) {
             pieces.remove(pieces.size() - 1);
-            boolean isReplaced = junction.end().offset() <= piece.start().offset();
+            boolean isReplaced =
+                    Math.max(junction.end().offset(), junction.end().sampleOffset())
+                            <= piece.start().offset();
             if (!isReplaced) {
                 pieces.add(new Piece(piece.run(), piece.start(), junction.end(), piece.transition()));
             }
@@ -309,8 +311,7 @@ final class PiecePlanner {
             return completedFuture(run.getStart());
         }
         return MarkSearch.findStart(run, selection.fromMillis)
-                .thenApply(start -> run.reference() != null
-                                && (start.timeMillis() > selection.fromMillis || start.offset() == run.endOffset())
+                .thenApply(start -> start.timeMillis() > selection.fromMillis || start.offset() == run.endOffset()
                         ? run.getStart()
                         : start);
     }
@@ -375,7 +376,8 @@ final class PiecePlanner {
             if (piece.run().equals(run)) {
                 pieces.subList(index, pieces.size()).clear();
                 Cut end = junction.end().offset() < piece.end().offset() ? junction.end() : piece.end();
-                if (end.offset() > piece.start().offset()) {
+                if (end.offset() > piece.start().offset()
+                        || end.sampleOffset() > piece.start().offset()) {
                     pieces.add(new Piece(run, piece.start(), end, piece.transition()));
                 }
                 return;

@@ -55,8 +55,10 @@ final class PieceWriter {
 
     /** @param isFollowing whether the piece extends to the end of its file, once that is closed */
     void writePiece(Piece piece, boolean isFollowing) throws IOException {
-        try (LeaseFsInputStream input =
-                piece.run().file().openStream(piece.end().offset())) {
+        long sampleOffset = piece.end().sampleOffset();
+        long endOffset =
+                sampleOffset > 0 ? piece.run().endOffset() : piece.end().offset();
+        try (LeaseFsInputStream input = piece.run().file().openStream(endOffset)) {
             if (firstContainer == null || remuxer == null) {
                 firstContainer = piece.run().requireContainer();
                 remuxer = firstContainer.createRemuxer(output);
@@ -67,9 +69,11 @@ final class PieceWriter {
             if (isFollowing) {
                 input.setFollowing(true);
             } else {
-                input.setExpectedEndOffset(piece.end().offset());
-                source = ByteStreams.limit(
-                        input, piece.end().offset() - piece.start().offset());
+                input.setExpectedEndOffset(Math.max(sampleOffset, piece.end().offset()));
+                source = ByteStreams.limit(input, endOffset - piece.start().offset());
+                if (sampleOffset > 0) {
+                    remuxer.stopBeforeSample(sampleOffset);
+                }
             }
             // Each read can wait for a disk or for the camera, so the frames before it are sent first.
             var flushingSource = new FilterInputStream(source) {

@@ -31,8 +31,9 @@ record Run(
     /** Two runs are one span if no more than this lies between the last frame of one and the first of the other. */
     static final long JOIN_TOLERANCE_MILLIS = 100;
 
+    /** A run with a reference continues its stream, although its timestamps may jump. */
     long getJoinTolerance() {
-        return isEstimated ? CaptureTimer.MAX_PAUSE_MILLIS : JOIN_TOLERANCE_MILLIS;
+        return isEstimated || reference != null ? CaptureTimer.MAX_PAUSE_MILLIS : JOIN_TOLERANCE_MILLIS;
     }
 
     Cut getStart() {
@@ -75,6 +76,21 @@ record Run(
     Run withKeyFrameStart(Cut start) {
         return withRange(start.offset() == startOffset ? getStart() : start, getEnd())
                 .withDecoderInput(headerOffset, null);
+    }
+
+    Run withClockSteps(int addedCount) {
+        return new Run(
+                file,
+                startOffset,
+                endOffset,
+                startMillis,
+                endMillis,
+                isDiscontinuity,
+                isEstimated,
+                isLive,
+                clockStepCount + addedCount,
+                headerOffset,
+                reference);
     }
 
     Run withDecoderInput(long newHeaderOffset, @Nullable Run newReference) {

@@ -1,11 +1,11 @@
 package io.leasefs.client.playback;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import io.leasefs.client.FootageClient;
 import io.leasefs.protocol.CaptureMark;
 import io.leasefs.protocol.CaptureRuns;
 import io.leasefs.protocol.FilePath;
-import io.leasefs.protocol.MediaNames;
 import io.leasefs.protocol.error.NotFoundException;
 import io.leasefs.protocol.wire.CaptureRun;
 import io.leasefs.protocol.wire.FootageFile;
@@ -89,25 +89,24 @@ final class RunCatalog implements AutoCloseable {
             }
         }
         Iterator<List<CaptureMark>> marks = MarkReader.readMarks(unreadRanges).iterator();
-        var markedRuns = new ArrayList<Run>();
-        var untimedFiles = new ArrayList<Recording>();
+        var allRuns = new ArrayList<Run>();
+        var unmarkedRanges = new ArrayList<Estimates.UnmarkedRange>();
         int clockStepCount = 0;
         CaptureRun previous = CaptureRun.getDefaultInstance();
         for (int index = 0; index < files.size(); index++) {
             Recording file = files.get(index);
-            List<CaptureRun> fileRuns = expandRuns(summaries.get(index), marks);
-            if (fileRuns.isEmpty() && MediaNames.hasMediaExtension(file.getPath())) {
-                untimedFiles.add(file);
-            }
+            List<CaptureRun> summary = summaries.get(index);
+            List<CaptureRun> fileRuns = expandRuns(summary, marks);
+            long length = Math.max(
+                    file.getEntry().getLength(),
+                    summary.isEmpty() ? 0 : summary.get(summary.size() - 1).getEndOffset());
+            unmarkedRanges.addAll(Estimates.listUnmarkedRanges(file, fileRuns, length));
             for (int runIndex = 0; runIndex < fileRuns.size(); runIndex++) {
                 CaptureRun run = fileRuns.get(runIndex);
                 clockStepCount += run.getIsClockStep() && !repeatsClockStep(previous, run) ? 1 : 0;
                 previous = run;
-                boolean isLive = file.getEntry().getIsOpen() && runIndex == fileRuns.size() - 1;
-                if (!run.getNeedsMarks()
-                        && ((isLive && run.getStartMillis() <= toMillis)
-                                || CaptureRuns.overlapsRange(run, fromMillis, toMillis))) {
-                    markedRuns.add(new Run(
+                if (!run.getNeedsMarks()) {
+                    allRuns.add(new Run(
                             file,
                             run.getStartOffset(),
                             run.getEndOffset(),
@@ -115,17 +114,20 @@ final class RunCatalog implements AutoCloseable {
                             run.getEndMillis(),
                             run.getIsDiscontinuity(),
                             false,
-                            isLive,
+                            file.getEntry().getIsOpen() && runIndex == fileRuns.size() - 1,
                             clockStepCount,
                             0,
                             null));
                 }
             }
         }
-        if (includesEstimates) {
-            markedRuns.addAll(0, Estimates.estimateRuns(untimedFiles, markedRuns, fromMillis, toMillis));
-        }
-        return markedRuns;
+        List<Run> markedRuns = RecordingOrder.moveFilesOpenedAhead(allRuns).stream()
+                .filter(run -> run.startMillis() <= toMillis && (run.isLive() || run.endMillis() >= fromMillis))
+                .toList();
+        return includesEstimates
+                ? ImmutableList.copyOf(Iterables.concat(
+                        Estimates.estimateRuns(unmarkedRanges, markedRuns, fromMillis, toMillis), markedRuns))
+                : markedRuns;
     }
 
     /** The first key frame after a step repeats its flag, also in each of two files that overlap there. */

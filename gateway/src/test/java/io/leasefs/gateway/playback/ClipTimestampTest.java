@@ -1,61 +1,26 @@
 package io.leasefs.gateway.playback;
 
-import java.math.BigInteger;
 import static io.leasefs.gateway.playback.TestFeed.createRange;
-import static io.leasefs.gateway.playback.TestFeed.getSeconds;
-import static io.leasefs.gateway.playback.TestFeed.getTime;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
-import com.google.common.collect.Iterables;
-import com.google.common.primitives.Bytes;
-import io.leasefs.client.ClientConfig;
-import io.leasefs.client.CreateOptions;
-import io.leasefs.client.LeaseFsClient;
-import io.leasefs.client.LeaseFsInputStream;
-import io.leasefs.client.LeaseFsOutputStream;
-import io.leasefs.client.playback.Clip;
-import io.leasefs.client.playback.Footage;
-import io.leasefs.client.playback.Segment;
-import io.leasefs.client.playback.TimeRange;
-import io.leasefs.client.playback.Timeline;
-import io.leasefs.client.playback.UnplayableFootageException;
 import io.leasefs.gateway.playback.TestFeed.Format;
-import io.leasefs.gateway.playback.TestFeed.Source;
 import io.leasefs.gateway.playback.TestFeed.Upload;
-import io.leasefs.metadata.config.MetadataSettings;
-import io.leasefs.protocol.CaptureTime;
-import io.leasefs.protocol.error.NotFoundException;
 import io.leasefs.testkit.Clips;
-import io.leasefs.testkit.Programs;
-import io.leasefs.testkit.embedded.EmbeddedCluster;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The tracks of a clip stay continuous and in step when their timestamps jump. */
 class ClipTimestampTest extends FootageTestCase {
     @ParameterizedTest
     @CsvSource({"TS, 30, 0", "TS, -30, 0", "TS, 0, 30", "TS, 30, 30", "MKV, 30, 30", "MKV, 30, 0", "MKV, 0, 30"})
     void continuesTracksAcrossJumpBetweenKeyFrames(Format format, int videoSeconds, int audioSeconds) throws Exception {
-        byte[] stream = Clips.encodeClip(8, Clips.H264_AND_AAC + " -bf 0 -sc_threshold 0 -output_ts_offset 100" + format.options);
+        byte[] stream = Clips.encodeClip(
+                8, Clips.H264_AND_AAC + " -bf 0 -sc_threshold 0 -output_ts_offset 100" + format.options);
         if (format == Format.TS) {
             shiftPackets(stream, videoSeconds, audioSeconds);
         } else {
@@ -63,7 +28,9 @@ class ClipTimestampTest extends FootageTestCase {
         }
         Upload upload = feed.startUpload(feed.encodeSource(format, 1, ""));
         for (int offset = 0; offset < stream.length; offset += 1000) {
-            upload.writeBytes(Arrays.copyOfRange(stream, offset, Math.min(stream.length, offset + 1000)), 8.0 * offset / stream.length);
+            upload.writeBytes(
+                    Arrays.copyOfRange(stream, offset, Math.min(stream.length, offset + 1000)),
+                    8.0 * offset / stream.length);
         }
         upload.writer.closeAtEnd();
 

@@ -16,6 +16,7 @@ import io.leasefs.gateway.playback.TestFeed.Upload;
 import io.leasefs.protocol.CaptureTime;
 import io.leasefs.protocol.error.NotFoundException;
 import io.leasefs.testkit.Clips;
+import io.leasefs.testkit.ExpectedFailure;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -133,6 +134,30 @@ class DecodableFootageTest extends FootageTestCase {
 
         assertThat(listSpanStarts()).containsExactly(0.0, 21.6);
         assertThat(decodeClip(22, 30)).isEqualTo(source.frames());
+    }
+
+    @Test
+    void showsNoGapAtJumpOfTimestampsWithShortDelay() throws Exception {
+        Upload upload = feed.startUpload(
+                feed.encodeSource(Format.TS, 4, " -an -bf 0 -g 100 -bsf:v setts=ts=TS+gte(N\\,40)*30/TB"));
+        upload.writeFrames(0, 40, 0);
+        upload.writeFrames(40, 100, 2.3);
+        upload.writer.closeAtEnd();
+
+        assertThat(listSpanStarts()).containsExactly(0.0);
+    }
+
+    @Test
+    @ExpectedFailure("a gateway dates each frame by its arrival")
+    void showsNoGapBetweenSegmentsThatCameraUploadsWhenFinished() throws Exception {
+        Source source = feed.encodeSource(Format.TS, 4, "");
+        for (int index = 1; index <= 2; index++) {
+            Upload upload = feed.startUpload(source);
+            upload.writeBytes(source.bytes(), 4 * index);
+            upload.writer.closeAtEnd();
+        }
+
+        assertThat(listSpanStarts()).hasSize(1);
     }
 
     @ParameterizedTest

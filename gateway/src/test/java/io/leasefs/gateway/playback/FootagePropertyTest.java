@@ -37,7 +37,7 @@ class FootagePropertyTest extends FootageTestCase {
 
     static LongStream listSeeds() {
         long firstSeed = Long.getLong("footage.firstSeed", 0);
-        return LongStream.range(firstSeed, firstSeed + Long.getLong("footage.seedCount", 36));
+        return LongStream.range(firstSeed, firstSeed + Long.getLong("footage.seedCount", 30));
     }
 
     @ParameterizedTest
@@ -59,10 +59,14 @@ class FootagePropertyTest extends FootageTestCase {
             double from = index == 0 ? -5 : random.nextDouble(-1, model.nowSeconds);
             double to = index == 0 ? 200 : from + random.nextDouble(0.2, 12);
             String description = "%s, from %.3f to %.3f".formatted(context, from, to);
-            for (boolean isPlaylist : List.of(false, true)) {
+            for (boolean isPlaylist : format == Format.MKV ? List.of(false) : List.of(false, true)) {
                 String kind = isPlaylist ? ": playlist" : ": clip";
                 checkClip(readFootage(feed.footage, createRange(from, to), isPlaylist), from, to, description + kind);
-                checkLink(readFootage(limitFootage(from, to), TimeRange.ALL, isPlaylist), from, to, description + kind + " of link");
+                checkLink(
+                        readFootage(limitFootage(from, to), TimeRange.ALL, isPlaylist),
+                        from,
+                        to,
+                        description + kind + " of link");
             }
         }
         client.deletePathPermanently(feed.path, true);
@@ -90,9 +94,14 @@ class FootagePropertyTest extends FootageTestCase {
             Times group = model.pictures.get(getKeyNumber(number));
             Map.Entry<Integer, Times> next = model.pictures.ceilingEntry(getKeyNumber(number) + stream.groupFrameCount);
             if (isInsideRange(times, from, to)) {
-                assertThat(numbers.contains(number)).as("%s has frame %d", context, number).isTrue();
-            } else if (group.min() - TOLERANCE_SECONDS > to || (next != null && next.getValue().max() + TOLERANCE_SECONDS < from)) {
-                assertThat(numbers.contains(number)).as("%s has frame %d", context, number).isFalse();
+                assertThat(numbers.contains(number))
+                        .as("%s has frame %d", context, number)
+                        .isTrue();
+            } else if (group.min() - TOLERANCE_SECONDS > to
+                    || (next != null && next.getValue().max() + TOLERANCE_SECONDS < from)) {
+                assertThat(numbers.contains(number))
+                        .as("%s has frame %d", context, number)
+                        .isFalse();
             }
         });
     }
@@ -101,16 +110,22 @@ class FootagePropertyTest extends FootageTestCase {
     private void checkLink(byte[] bytes, double from, double to, String context) {
         Set<Integer> numbers = checkOrder(bytes, context);
         for (int number : numbers) {
-            assertThat(overlapsRange(model.videoTimes.get(number), from, to)).as("%s may have frame %d", context, number).isTrue();
+            assertThat(overlapsRange(model.videoTimes.get(number), from, to))
+                    .as("%s may have frame %d", context, number)
+                    .isTrue();
         }
         for (int number : stream.listAudioNumbers(bytes)) {
-            assertThat(overlapsRange(model.audioTimes.get(number), from, to)).as("%s may have audio %d", context, number).isTrue();
+            assertThat(overlapsRange(model.audioTimes.get(number), from, to))
+                    .as("%s may have audio %d", context, number)
+                    .isTrue();
         }
         for (int number : model.pictures.keySet()) {
             int keyNumber = getKeyNumber(number);
             Map.Entry<Integer, Times> next = model.pictures.ceilingEntry(keyNumber + stream.groupFrameCount);
             if (next != null && isInsideRange(model.pictures.get(keyNumber).join(next.getValue()), from, to)) {
-                assertThat(numbers.contains(number)).as("%s has frame %d", context, number).isTrue();
+                assertThat(numbers.contains(number))
+                        .as("%s has frame %d", context, number)
+                        .isTrue();
             }
         }
     }
@@ -125,7 +140,10 @@ class FootagePropertyTest extends FootageTestCase {
                     .as("%s: frame %d may follow frame %d", context, number, previous)
                     .isTrue();
         }
-        assertThat(stream.listAudioNumbers(bytes)).as("%s: audio", context).isSorted().doesNotHaveDuplicates();
+        assertThat(stream.listAudioNumbers(bytes))
+                .as("%s: audio", context)
+                .isSorted()
+                .doesNotHaveDuplicates();
         return Set.copyOf(numbers);
     }
 

@@ -24,7 +24,6 @@ import io.leasefs.protocol.CaptureRuns;
 import io.leasefs.protocol.error.NotFoundException;
 import io.leasefs.testkit.Clips;
 import io.leasefs.testkit.Conditions;
-import io.leasefs.testkit.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -253,7 +252,6 @@ class FootageTest extends FootageTestCase {
     }
 
     @Test
-    @ExpectedFailure("equal times without a common frame count as two encodings of the same footage")
     void keepsFootageOfRecorderWhoseClockWasAheadAtTakeover() throws Exception {
         Source source = feed.encodeSource(Format.TS, 20, " -bf 0");
         Upload primary = feed.startUpload(source);
@@ -265,7 +263,6 @@ class FootageTest extends FootageTestCase {
     }
 
     @Test
-    @ExpectedFailure("the order of the file ids is taken for the order of recording")
     void ordersFileThatWasOpenedAheadOfBackwardClockStep() throws Exception {
         Source source = feed.encodeSource(Format.TS, 6, " -bf 0");
         Upload next = feed.startUpload(feed.remuxSource(source, 4));

@@ -38,15 +38,19 @@ final class NumberedStream {
         this.groupFrameCount = groupFrameCount;
         Path master = Files.write(
                 directory.resolve("master"),
-                Clips.runFfmpeg("-f lavfi -i color=gray:size=48x32:rate=25:d=24,noise=alls=90:allf=t -f lavfi -i anoisesrc=r=16000:d=23.8:seed=1"
-                        + " -c:v libx264 -preset ultrafast -threads 1 -qp 20 -sc_threshold 0 -g " + groupFrameCount + " -c:a aac -f nut -"));
+                Clips.runFfmpeg(
+                        "-f lavfi -i color=gray:size=48x32:rate=25:d=24,noise=alls=90:allf=t -f lavfi -i anoisesrc=r=16000:d=23.8:seed=1"
+                                + " -c:v libx264 -preset ultrafast -threads 1 -qp 20 -sc_threshold 0 -g "
+                                + groupFrameCount + " -c:a aac -f nut -"));
         videoNumbersBySignature = readSignatures(master, "v");
         audioNumbersBySignature = readSignatures(master, "a");
-        byte[] bytes = Clips.runFfmpeg("-i " + master + " -c copy" + switch (format) {
+        byte[] bytes = Clips.runFfmpeg("-i " + master + " -c copy"
+                + switch (format) {
                     case TS -> Clips.MPEG_TS + " -muxdelay 0.1 -bsf:v dump_extra";
                     case MP4 -> Clips.FRAGMENTED_MP4 + "+skip_trailer -frag_duration 400000";
                     case MKV -> Clips.MATROSKA + " -cluster_size_limit 9M -cluster_time_limit 390";
-                } + " -");
+                }
+                + " -");
         var offsets = new ArrayList<>(
                 format == Format.TS
                         ? Clips.findVideoFrames(bytes)
@@ -108,10 +112,14 @@ final class NumberedStream {
         ByteBuffer packets = ByteBuffer.wrap(Clips.runFfmpeg(input + " -f data -"));
         var numbers = new HashMap<Long, Integer>();
         int offset = 0;
-        for (String line : new String(Clips.runFfmpeg(input + " -f framecrc -"), UTF_8).lines().toList()) {
+        for (String line : new String(Clips.runFfmpeg(input + " -f framecrc -"), UTF_8)
+                .lines()
+                .toList()) {
             if (!line.startsWith("#")) {
-                int size = Integer.parseInt(Splitter.on(',').trimResults().splitToList(line).get(4));
-                assertThat(numbers.put(packets.getLong(offset + size * 3 / 4), numbers.size())).isNull();
+                int size = Integer.parseInt(
+                        Splitter.on(',').trimResults().splitToList(line).get(4));
+                assertThat(numbers.put(packets.getLong(offset + size * 3 / 4), numbers.size()))
+                        .isNull();
                 offset += size;
             }
         }

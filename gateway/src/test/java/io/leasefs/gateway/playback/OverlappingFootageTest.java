@@ -6,17 +6,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Bytes;
 import io.leasefs.client.CreateOptions;
 import io.leasefs.client.LeaseFsOutputStream;
 import io.leasefs.client.playback.TimeRange;
+import io.leasefs.client.playback.Timeline;
 import io.leasefs.gateway.playback.TestFeed.Format;
 import io.leasefs.gateway.playback.TestFeed.Source;
 import io.leasefs.gateway.playback.TestFeed.Upload;
+import io.leasefs.testkit.Clips;
+import io.leasefs.testkit.ExpectedFailure;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Files that cover the same time. */
 class OverlappingFootageTest extends FootageTestCase {
@@ -114,6 +123,90 @@ class OverlappingFootageTest extends FootageTestCase {
         }
 
         assertThatThrownBy(() -> feed.footage.openClip(createRange(50, 200))).hasMessageContaining("several feeds");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {" -bf 0", ""})
+    void joinsRecordersWhoseFragmentsDiffer(String options) throws Exception {
+        Path stream = Files.write(
+                directory.resolve("source"),
+                Clips.encodeClip(9, Clips.H264_AND_AAC + " -an -sc_threshold 0 -g 40" + options + Clips.MPEG_TS));
+        String muxer = " -c copy -f mp4 -movflags empty_moov+default_base_moof -frag_duration 1000000 -";
+        Source source = feed.divideSource(Format.MP4, 9, Clips.runFfmpeg("-i " + stream + muxer));
+        byte[] rest = Clips.runFfmpeg("-i " + stream + " -bsf:v noise=amount=0:drop=lt(n\\,80)+gte(n\\,205)" + muxer);
+        Upload primary = feed.startUpload(source);
+        primary.writeSeconds(0, 5, 0);
+        client.recoverLease(primary.filePath);
+        Upload successor = feed.startUpload(source);
+        for (int index = 0; index < 5; index++) {
+            int endOffset = index == 4 ? rest.length : Clips.findFragment(rest, index + 1);
+            successor.writeBytes(
+                    Arrays.copyOfRange(rest, index == 0 ? 0 : Clips.findFragment(rest, index), endOffset), 4.2 + index);
+        }
+        successor.writer.closeAtEnd();
+
+        assertThat(decodeClip(0, 20))
+                .startsWith(source.frames().subList(0, 200).toArray(String[]::new))
+                .hasSize(205);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void estimatesBytesOfFileThatHaveNoMarks(Format format) throws Exception {
+        Source source = feed.encodeSource(format, 12, " -bf 0");
+        int unitCount = source.units().size() / 12;
+        String filePath = feed.path + "/mixed." + format;
+        try (LeaseFsOutputStream output = client.createFile(filePath, CreateOptions.DEFAULT.withCreateParents(true))) {
+            output.write(Bytes.concat(source.units().subList(0, 4 * unitCount).toArray(byte[][]::new)));
+        }
+        Upload upload = feed.new Upload(source, filePath, client.appendFile(filePath));
+        upload.writeSeconds(4, 8, 4);
+        upload.writer.closeAtEnd();
+        try (LeaseFsOutputStream output = client.appendFile(filePath)) {
+            output.write(Bytes.concat(
+                    source.units().subList(8 * unitCount, 12 * unitCount).toArray(byte[][]::new)));
+        }
+        client.setModificationTime(filePath, getTime(30).toEpochMilli());
+
+        assertThat(feed.footage.getTimeline(TimeRange.ALL).spans())
+                .extracting(Timeline.Span::isEstimated)
+                .containsExactly(true, false, true);
+        assertThat(decodeClip(-5, 40)).isEqualTo(source.frames());
+        assertThat(decodeClip(-5, 3.5))
+                .startsWith(source.frames().subList(0, 75).toArray(String[]::new));
+        assertThat(decodeClip(20, 40)).isEqualTo(source.frames().subList(200, 300));
+    }
+
+    @Test
+    void keepsLongFootageOfRecorderWhoseClockWasAheadAtTakeover() throws Exception {
+        Source source = feed.encodeSource(Format.TS, 24, " -an -bf 0 -s 64x48");
+        Upload primary = feed.startUpload(source);
+        primary.writeSeconds(0, 20, 14);
+        primary.writer.closeAtEnd();
+        feed.recordFile(feed.remuxSource(source, 18), 18);
+
+        assertThat(decodeClip(0, 60)).isEqualTo(source.frames());
+    }
+
+    @Test
+    @ExpectedFailure("a common frame that the successor dates over 2.5 s later counts as an encoder's repetition")
+    void hasEachFrameOnceIfClockOfSuccessorIsAhead() throws Exception {
+        Source source = feed.encodeSource(Format.TS, 6, " -bf 0");
+        Upload primary = feed.startUpload(source);
+        primary.writeSeconds(0, 4, 0);
+        primary.writer.closeAtEnd();
+        feed.recordFile(feed.remuxSource(source, 2), 8);
+
+        assertThat(decodeClip(0, 60)).isEqualTo(source.frames());
+    }
+
+    @Test
+    @ExpectedFailure("a file does not store its feed, so files of one directory count as two encoders of one camera")
+    void refusesTwoCamerasInOneDirectory() throws Exception {
+        feed.recordFile(feed.encodeSource(Format.TS, 8, ""), 0);
+        feed.recordFile(feed.encodeSource(Format.TS, 8, " -vf vflip"), 1);
+
+        assertThatThrownBy(() -> feed.footage.openClip(createRange(0, 20))).hasMessageContaining("several feeds");
     }
 
     private void putFile(String name, Source source, double modificationSeconds) throws IOException {

@@ -14,7 +14,7 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
 
-/** Records a stream through random pauses, stalls, losses, roll-overs, reconnections and takeovers, and keeps a model of what it stores. */
+/** Records a stream through random pauses, stalls, losses, roll-overs, reconnections, takeovers and second receivers, and keeps a model of what it stores. */
 final class RandomFeed {
     /** A frame was captured, and arrived at each recorder that has stored it, between these seconds. */
     record Times(double min, double max) {
@@ -65,16 +65,17 @@ final class RandomFeed {
             if (getNumber(index) >= NumberedStream.FRAME_COUNT - 200) {
                 break;
             }
-            switch (random.nextInt(6)) {
+            switch (random.nextInt(7)) {
                 case 0 -> pauseSource();
                 case 1 -> stallNetwork();
                 case 2 -> loseFrames();
                 case 3 -> rollOver();
                 case 4 -> reconnect();
+                case 5 -> addSecondReceiver(firstIndex);
                 default -> takeOver(firstIndex);
             }
         }
-        upload.writer.closeAtEnd();
+        closeUpload();
     }
 
     private void pauseSource() throws IOException {
@@ -99,7 +100,11 @@ final class RandomFeed {
         // The frame numbers of the stream have four bits, so they do not show every loss.
         for (index = findUnit(index, random.nextInt(70, 110));
                 !stream.startsGroup(units.get(index))
-                        && Math.floorMod(getNumber(index) % stream.groupFrameCount - (number - 1) % stream.groupFrameCount, 16) <= 1; ) {
+                        && Math.floorMod(
+                                        getNumber(index) % stream.groupFrameCount
+                                                - (number - 1) % stream.groupFrameCount,
+                                        16)
+                                <= 1; ) {
             index++;
         }
         addEvent("loss from " + number);
@@ -110,12 +115,12 @@ final class RandomFeed {
             writeUnit(0);
         } while (!stream.startsGroup(units.get(index)));
         addEvent("roll-over");
-        upload.writer.closeAtEnd();
+        closeUpload();
         startUpload(feed.startUpload(source));
     }
 
     private void reconnect() throws IOException {
-        upload.writer.closeAtEnd();
+        closeUpload();
         index = findUnit(index, random.nextInt(20, 80));
         while (random.nextInt(40) > 0 && !stream.startsGroup(units.get(index))) {
             index++;
@@ -123,6 +128,31 @@ final class RandomFeed {
         hasInexactTimeline |= !stream.startsGroup(units.get(index));
         addEvent("reconnection");
         startUpload(feed.startUpload(source));
+    }
+
+    /** Another receiver has stored the frames from a key frame on, and a few more or fewer, before the camera fell silent. */
+    private void addSecondReceiver(int firstIndex) throws IOException {
+        int keyIndex = firstIndex + 1;
+        while (keyIndex < index - 4 && !stream.startsGroup(units.get(keyIndex))) {
+            keyIndex++;
+        }
+        if (keyIndex >= index - 4) {
+            return;
+        }
+        int endIndex = index + random.nextInt(-3, 4);
+        double skewSeconds = random.nextDouble(-0.4, 0.4);
+        addEvent("second receiver of %d to %d (skew %.2f s)"
+                .formatted(getNumber(keyIndex), getNumber(endIndex), skewSeconds));
+        closeUpload();
+        startUpload(feed.startUpload(source));
+        int lastIndex = Math.max(index, endIndex);
+        index = keyIndex;
+        delaySeconds += skewSeconds;
+        nowSeconds = 0;
+        writeUnits(endIndex);
+        index = lastIndex;
+        delaySeconds += 3;
+        reconnect();
     }
 
     /** The successor repeats the frames from a key frame after {@code firstIndex} on. */
@@ -137,19 +167,28 @@ final class RandomFeed {
         boolean isRecovered = random.nextBoolean();
         boolean isAppended = random.nextBoolean();
         double skewSeconds = random.nextDouble(-0.3, 0.3);
-        addEvent("takeover from %d (recovered %b, appended %b, skew %.2f s)".formatted(getNumber(keyIndex), isRecovered, isAppended, skewSeconds));
+        addEvent("takeover from %d (recovered %b, appended %b, skew %.2f s)"
+                .formatted(getNumber(keyIndex), isRecovered, isAppended, skewSeconds));
         if (isRecovered) {
             upload.waitForFlush();
             client.recoverLease(upload.filePath);
         } else {
-            upload.writer.closeAtEnd();
+            closeUpload();
         }
-        startUpload(isAppended ? feed.new Upload(source, upload.filePath, client.appendFile(upload.filePath)) : feed.startUpload(source));
+        startUpload(
+                isAppended
+                        ? feed.new Upload(source, upload.filePath, client.appendFile(upload.filePath))
+                        : feed.startUpload(source));
         int endIndex = index;
         index = keyIndex;
         delaySeconds += skewSeconds;
         nowSeconds = 0;
         writeUnits(endIndex);
+    }
+
+    private void closeUpload() throws IOException {
+        upload.writer.closeAtEnd();
+        client.setModificationTime(upload.filePath, TestFeed.getTime(nowSeconds).toEpochMilli());
     }
 
     private void startUpload(Upload nextUpload) {
@@ -167,7 +206,9 @@ final class RandomFeed {
     private void writeUnit(double heldSeconds) throws IOException {
         Unit unit = units.get(index++);
         double startSeconds = unit.firstNumber() / 25.0 + delaySeconds;
-        nowSeconds = Math.max(nowSeconds, (stream.format == Format.TS ? startSeconds : unit.endNumber() / 25.0 + delaySeconds) + heldSeconds);
+        nowSeconds = Math.max(
+                nowSeconds,
+                (stream.format == Format.TS ? startSeconds : unit.endNumber() / 25.0 + delaySeconds) + heldSeconds);
         if (needsHeader) {
             upload.writeUnflushed(stream.header, nowSeconds);
             needsHeader = false;

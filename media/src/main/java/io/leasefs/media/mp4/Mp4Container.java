@@ -87,17 +87,20 @@ public final class Mp4Container implements Container {
         return timestamps;
     }
 
-    /** Digests the first frame of each fragment, which may precede its key frame. */
+    /** Digests the first frame of each fragment, and its later key frames. */
     @Override
     public List<FrameDigest> listFrameDigests(ByteBuffer bytes, long offset) {
         var digests = new ArrayList<FrameDigest>();
-        findFragments(
-                bytes,
-                offset,
-                (index, track) -> track.listSamples().stream()
-                        .limit(track.getTrack().codec().isVideo() ? 1 : 0)
-                        .forEach(sample -> digests.add(
-                                FrameDigest.digestPayload(index, bytes, index + sample.offset(), sample.size()))));
+        findFragments(bytes, offset, (index, track) -> {
+            List<Sample> samples = track.getTrack().codec().isVideo() ? track.listSamples() : List.of();
+            for (int sampleIndex = 0; sampleIndex < samples.size(); sampleIndex++) {
+                Sample sample = samples.get(sampleIndex);
+                if (sampleIndex == 0 || (sample.isKeyFrame() && index + sample.offset() < bytes.limit())) {
+                    digests.add(FrameDigest.digestPayload(index, bytes, index + sample.offset(), sample.size())
+                            .withInnerOffset(sampleIndex == 0 ? 0 : sample.offset()));
+                }
+            }
+        });
         return digests;
     }
 

@@ -41,6 +41,7 @@ final class Mp4Remuxer implements Remuxer {
     private boolean repeatsParameterSets;
     private boolean isAwaitingKeyFrame;
     private int sequenceNumber;
+    private long nextStopOffset = Long.MAX_VALUE;
 
     /** The key frame of the current fragment, if frames are missing before it. */
     private @Nullable TrackSamples brokenLink;
@@ -52,6 +53,11 @@ final class Mp4Remuxer implements Remuxer {
     }
 
     @Override
+    public void stopBeforeSample(long sampleOffset) {
+        nextStopOffset = sampleOffset;
+    }
+
+    @Override
     public void copyFrames(Container container, InputStream input, long offset, Transition transition)
             throws IOException {
         current = (Mp4Container) container;
@@ -60,11 +66,13 @@ final class Mp4Remuxer implements Remuxer {
             shift.interruptTracks(transition);
             isAwaitingKeyFrame = true;
         }
+        long stopPosition = nextStopOffset - offset;
+        nextStopOffset = Long.MAX_VALUE;
         var source = new CountingInputStream(input);
         Mp4Fragment fragment = null;
         long fragmentPosition = 0;
         try {
-            while (true) {
+            while (source.getCount() <= stopPosition) {
                 long position = source.getCount();
                 byte[] header = source.readNBytes(Mp4Box.HEADER_BYTES);
                 if (header.length < Mp4Box.HEADER_BYTES) {
@@ -79,6 +87,7 @@ final class Mp4Remuxer implements Remuxer {
                     long bodyOffset = source.getCount() - fragmentPosition;
                     copyFragment(
                             fragment,
+                            stopPosition - fragmentPosition,
                             source,
                             bodyOffset,
                             bodyBytes < 0 ? fragment.getDataEndOffset().orElse(bodyOffset) - bodyOffset : bodyBytes);
@@ -105,10 +114,11 @@ final class Mp4Remuxer implements Remuxer {
     }
 
     /** {@code bodyOffset} is the distance from the start of the {@code moof} box to the next byte of {@code source}. */
-    private void copyFragment(Mp4Fragment fragment, InputStream source, long bodyOffset, long bodyBytes)
+    private void copyFragment(
+            Mp4Fragment fragment, long stopOffset, InputStream source, long bodyOffset, long bodyBytes)
             throws IOException, MalformedMp4Exception {
         brokenLink = null;
-        List<TrackSamples> tracks = selectSamples(fragment);
+        List<TrackSamples> tracks = selectSamples(fragment, stopOffset);
         TrackSamples link = brokenLink;
         var insertionsByOffset = new TreeMap<Long, ByteString>();
         if (link != null) {
@@ -161,7 +171,15 @@ final class Mp4Remuxer implements Remuxer {
         copyBytes(source, bodyOffset + bodyBytes - copiedOffset);
     }
 
-    private List<TrackSamples> selectSamples(Mp4Fragment fragment) throws MalformedMp4Exception {
+    /** Omits the video frame at {@code stopOffset} of the fragment, and all later samples. */
+    private List<TrackSamples> selectSamples(Mp4Fragment fragment, long stopOffset) throws MalformedMp4Exception {
+        Mp4Track primary = current.movie.tracks().get(0);
+        long stopMicros = fragment.findTracks(primary.id()).stream()
+                .flatMap(part -> part.listSamples().stream())
+                .filter(sample -> sample.offset() == stopOffset)
+                .mapToLong(sample -> convertToMicros(sample.time(), primary))
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
         var tracks = new ArrayList<TrackSamples>();
         for (TrackFragment part : fragment.getTracks()) {
             Mp4Track track = part.getTrack();
@@ -169,7 +187,10 @@ final class Mp4Remuxer implements Remuxer {
             if (part.isEncrypted() || samples.size() < part.getSampleCount()) {
                 throw new MalformedMp4Exception("it is encrypted, or has too many samples");
             }
-            if (isAwaitingKeyFrame && track.equals(current.movie.tracks().get(0))) {
+            samples = samples.stream()
+                    .takeWhile(sample -> convertToMicros(sample.time(), track) < stopMicros)
+                    .toList();
+            if (isAwaitingKeyFrame && track.equals(primary)) {
                 samples = samples.stream()
                         .dropWhile(sample -> !sample.isKeyFrame())
                         .toList();

@@ -10,8 +10,9 @@ import java.nio.ByteBuffer;
  *
  * @param index where the frame starts in the examined bytes, so that a range can end before it
  * @param isComplete false if more bytes could change the digest
+ * @param innerOffset for a key frame after other frames of its MP4 fragment, the distance from that fragment at {@code index}. Otherwise 0.
  */
-public record FrameDigest(int index, long digest, boolean isComplete) {
+public record FrameDigest(int index, long digest, boolean isComplete, long innerOffset) {
     public static final int MAX_PAYLOAD_BYTES = 128 << 10;
 
     /** Holds {@link #MAX_PAYLOAD_BYTES} with the container's overhead and any audio before the frame. */
@@ -36,8 +37,12 @@ public record FrameDigest(int index, long digest, boolean isComplete) {
         }
 
         public FrameDigest build(boolean hasFrameEnded) {
-            return new FrameDigest(index, hasher.hash().asLong(), hasFrameEnded || remainingBytes == 0);
+            return new FrameDigest(index, hasher.hash().asLong(), hasFrameEnded || remainingBytes == 0, 0);
         }
+    }
+
+    public FrameDigest withInnerOffset(long newOffset) {
+        return new FrameDigest(index, digest, isComplete, newOffset);
     }
 
     /** The payload may extend beyond the limit of {@code bytes}. */

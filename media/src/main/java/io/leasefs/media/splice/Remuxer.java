@@ -12,4 +12,7 @@ public interface Remuxer {
      * @param offset the file offset of the first byte of {@code input}
      */
     void copyFrames(Container container, InputStream input, long offset, Transition transition) throws IOException;
+
+    /** Makes the next {@link #copyFrames} end before the frame at {@code sampleOffset}. Only MP4 has frames that no range can exclude. */
+    default void stopBeforeSample(long sampleOffset) {}
 }

@@ -112,7 +112,8 @@ public final class TimestampShift {
     /** Returns whether {@code time} is farther from the previous frames than any reordering explains. */
     public boolean isJump(long trackId, long time) {
         Track track = tracksById.get(trackId);
-        return isForwardJump(trackId, time) || (track != null && time + track.shift < track.lastTime - MAX_PAUSE_MICROS);
+        return isForwardJump(trackId, time)
+                || (track != null && time + track.shift < track.lastTime - MAX_PAUSE_MICROS);
     }
 
     /** Returns whether all tracks would pause before a frame at {@code time}. */
@@ -132,7 +133,10 @@ public final class TimestampShift {
             track.shift = shift;
         }
         boolean isForwardJump = isForwardJump(trackId, time);
-        if (track.followsJump && track.shift == shift && !isForwardJump && continuingShift - shift <= MAX_PAUSE_MICROS) {
+        if (track.followsJump
+                && track.shift == shift
+                && !isForwardJump
+                && continuingShift - shift <= MAX_PAUSE_MICROS) {
             raiseShift(continuingShift);
         } else if (isForwardJump
                 || time + track.shift <= track.lastTime - (track.isInterrupted ? 0 : MAX_REORDERING_MICROS)) {

@@ -30,6 +30,9 @@ public final class CaptureTimer {
     /** After a stall of the receiver, a delay that is constant for this long is a pause of the source. */
     private static final long BACKLOG_WINDOW_MILLIS = 1500;
 
+    /** A buffered frame starts where the previous one ends. If it arrives later than this, its arrival alone would leave a gap before it. */
+    private static final long MAX_IGNORED_LATENESS_MILLIS = 100;
+
     /** Each silence of a source moves its times this far toward their arrival. */
     private static final long MAX_SLEW_MILLIS = 5;
 
@@ -44,7 +47,7 @@ public final class CaptureTimer {
 
     private record OffsetTime(long offset, long timeMillis) {}
 
-    private record FrameTimes(long offset, long startMillis, long endMillis, long arrivalMillis) {}
+    private record FrameTimes(long offset, long startMillis, long endMillis, long arrivalMillis, long durationMillis) {}
 
     private final NavigableMap<Long, TimeMark> marksByOffset = new TreeMap<>();
     private final Deque<OffsetTime> arrivals = new ArrayDeque<>();
@@ -183,7 +186,8 @@ public final class CaptureTimer {
         if (recentFrames.size() == 2 * MAX_RECENT_COUNT) {
             recentFrames.subList(0, MAX_RECENT_COUNT).clear();
         }
-        recentFrames.add(new FrameTimes(frameOffset, frameStartMillis, frameEndMillis, arrivalMillis));
+        recentFrames.add(
+                new FrameTimes(frameOffset, frameStartMillis, frameEndMillis, arrivalMillis, frameDurationMillis));
         if (!isBreak) {
             updateBurst(frame, arrivalMillis);
         }
@@ -218,7 +222,7 @@ public final class CaptureTimer {
         }
         recentFrames.set(
                 recentFrames.size() - 1,
-                new FrameTimes(frameOffset, frameStartMillis, frameEndMillis, lastArrivalMillis));
+                new FrameTimes(frameOffset, frameStartMillis, frameEndMillis, lastArrivalMillis, durationMillis));
     }
 
     /** The last frame or fragment has a key frame, {@code leadMillis} after its start. A repeated call has no effect. */
@@ -261,7 +265,10 @@ public final class CaptureTimer {
         settleCameraBurst(offset);
         for (FrameTimes frame : Lists.reverse(recentFrames)) {
             if (frame.offset <= offset) {
-                return frame.arrivalMillis - frame.endMillis > Backlog.MAX_JITTER_MILLIS ? frame.startMillis : 0;
+                boolean hasWaited = frame.arrivalMillis - frame.endMillis > Backlog.MAX_JITTER_MILLIS;
+                boolean isLate =
+                        frame.endMillis - frame.startMillis - frame.durationMillis > MAX_IGNORED_LATENESS_MILLIS;
+                return hasWaited || isLate ? frame.startMillis : 0;
             }
         }
         Map.Entry<Long, TimeMark> mark = marksByOffset.floorEntry(offset);
@@ -443,7 +450,8 @@ public final class CaptureTimer {
                                 frame.offset,
                                 function.applyAsLong(frame.offset, frame.startMillis),
                                 function.applyAsLong(isFragment ? nextOffset : frame.offset, frame.endMillis),
-                                frame.arrivalMillis));
+                                frame.arrivalMillis,
+                                frame.durationMillis));
             }
         }
     }

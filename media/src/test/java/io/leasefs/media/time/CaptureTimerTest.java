@@ -3,7 +3,6 @@ package io.leasefs.media.time;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leasefs.testkit.ExpectedFailure;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -133,8 +132,6 @@ class CaptureTimerTest {
     }
 
     @Test
-    @ExpectedFailure(
-            "findFrameTime returns 0 for a cluster that ends at its arrival, although it starts at the end of the previous one")
     void continuesAtEndOfPreviousClusterInLaterScan() {
         IntUnaryOperator arrivalMillis = index -> 40 * (index + 1) + (index < 50 ? 0 : 200);
         addClusters(timer, 0, 60, arrivalMillis);

@@ -124,8 +124,11 @@ public final class FootagePages {
         }
         long modificationMillis = state.getGrowingFiles().getModificationTimeMillis(file);
         List<CaptureRun> runs = listRuns(file);
-        boolean mayNeedEstimate = runs.stream().allMatch(CaptureRun::getNeedsMarks)
-                && file.flushPoint() > 0
+        long markedBytes = runs.stream()
+                .filter(run -> !run.getNeedsMarks())
+                .mapToLong(run -> run.getEndOffset() - run.getStartOffset())
+                .sum();
+        boolean mayNeedEstimate = markedBytes < file.flushPoint()
                 && modificationMillis >= fromMillis
                 && modificationMillis - MAX_ESTIMATED_MILLIS <= toMillis
                 && MediaNames.hasMediaExtension(file.name());

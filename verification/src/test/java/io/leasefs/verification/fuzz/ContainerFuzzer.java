@@ -113,6 +113,14 @@ final class ContainerFuzzer {
                         List.of(Transition.values()).get(input.readIndex(Transition.values().length)));
                 container.listFrameDigests(
                         ByteBuffer.wrap(bytes, offset, bytes.length - offset).slice(), offset);
+                container
+                        .createFrameScanner()
+                        .scanFrames(
+                                ByteBuffer.wrap(bytes, offset, bytes.length - offset)
+                                        .slice(),
+                                offset,
+                                true,
+                                frame -> {});
             }
         } catch (IOException error) {
             assertThat(error).hasMessageMatching("(the MP4 fragment|a Matroska block) .*");
