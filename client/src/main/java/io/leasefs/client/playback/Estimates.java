@@ -37,24 +37,19 @@ final class Estimates {
             return ranges;
         }
         FootageFile entry = file.getEntry();
-        CaptureRun previous = CaptureRun.getDefaultInstance();
+        long startOffset = 0;
         long minMillis = 0;
         for (CaptureRun run : runs) {
-            if (run.getStartOffset() > previous.getEndOffset() && !run.getNeedsMarks()) {
-                ranges.add(new UnmarkedRange(
-                        file, previous.getEndOffset(), run.getStartOffset(), minMillis, run.getStartMillis(), false));
+            long endOffset = run.getStartOffset();
+            if (endOffset > startOffset && !run.getNeedsMarks()) {
+                ranges.add(new UnmarkedRange(file, startOffset, endOffset, minMillis, run.getStartMillis(), false));
             }
-            previous = run;
+            startOffset = run.getEndOffset();
             minMillis = run.getNeedsMarks() ? minMillis : run.getEndMillis();
         }
-        if (length > previous.getEndOffset()) {
+        if (length > startOffset) {
             ranges.add(new UnmarkedRange(
-                    file,
-                    previous.getEndOffset(),
-                    length,
-                    minMillis,
-                    entry.getModificationTimeMillis(),
-                    entry.getIsOpen()));
+                    file, startOffset, length, minMillis, entry.getModificationTimeMillis(), entry.getIsOpen()));
         }
         return ranges;
     }

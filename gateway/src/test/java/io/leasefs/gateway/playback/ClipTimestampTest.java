@@ -79,7 +79,7 @@ class ClipTimestampTest extends FootageTestCase {
 
     private static long readVarint(ByteBuffer buffer) {
         int firstByte = buffer.get() & 0xFF;
-        long value = firstByte - Integer.highestOneBit(firstByte);
+        long value = firstByte ^ Integer.highestOneBit(firstByte);
         for (int count = Integer.numberOfLeadingZeros(firstByte) - 24; count > 0; count--) {
             value = value << 8 | (buffer.get() & 0xFF);
         }

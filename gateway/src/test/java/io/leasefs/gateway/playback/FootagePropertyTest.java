@@ -43,7 +43,7 @@ class FootagePropertyTest extends FootageTestCase {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void givesEachPictureOfRangeOnceAndNothingElse(long seed) throws Exception {
-        Format format = Format.values()[(int) (seed % 3)];
+        Format format = List.of(Format.TS, Format.MP4, Format.MKV).get((int) (seed % 3));
         int groupFrameCount = seed % 2 == 0 ? 25 : 100;
         if (!STREAMS.containsKey(List.of(format, groupFrameCount))) {
             STREAMS.put(List.of(format, groupFrameCount), new NumberedStream(format, groupFrameCount, directory));
