@@ -23,6 +23,7 @@ public final class FeedSource {
 
     private static final int MAX_LENGTH = 1024;
     private static final int MIN_SECRET_LENGTH = 4;
+    private static final int MIN_SECRET_NAME_LENGTH = 8;
     private static final String MASK = "***";
     private static final CharMatcher URL_CHARACTERS = CharMatcher.inRange('!', '~');
     private static final Pattern SYNTAX = Pattern.compile(
@@ -37,6 +38,8 @@ public final class FeedSource {
     private final String url;
     private final String scheme;
     private final String redactedUrl;
+    private final String redactedUrlWithPath;
+    private final String visiblePath;
     private final String userInfo;
     private final String hiddenSuffix;
 
@@ -52,8 +55,10 @@ public final class FeedSource {
             visibleLength = rest.lastIndexOf('/', visibleLength - 1) + 1;
         }
         hiddenSuffix = rest.substring(visibleLength);
-        redactedUrl = scheme + "://" + (userInfo.isEmpty() ? "" : MASK + "@") + match.group("host")
-                + rest.substring(0, visibleLength) + (hiddenSuffix.isEmpty() ? "" : MASK);
+        visiblePath = rest.substring(0, visibleLength);
+        String origin = scheme + "://" + (userInfo.isEmpty() ? "" : MASK + "@") + match.group("host");
+        redactedUrl = origin + (rest.length() <= 1 ? rest : rest.charAt(0) + MASK);
+        redactedUrlWithPath = origin + visiblePath + (hiddenSuffix.isEmpty() ? "" : MASK);
     }
 
     public static FeedSource parseUrl(String url) throws LeaseFsException {
@@ -98,7 +103,12 @@ public final class FeedSource {
         return String.join(redactedUrl, parts);
     }
 
-    /** Returns the URL without the user, the password, any parameters, and the stream key of RTMP. */
+    /** Returns the URL without the user, the password, any parameters, and the stream key of RTMP. Its path can be a secret. */
+    public String formatForAdmin() {
+        return redactedUrlWithPath;
+    }
+
+    /** Returns only the scheme, the host and the port. */
     @Override
     public String toString() {
         return redactedUrl;
@@ -112,6 +122,11 @@ public final class FeedSource {
                 .splitToStream(hiddenSuffix)
                 .filter(part -> part.length() >= MIN_SECRET_LENGTH)
                 .forEach(secrets::add);
+        // A short name, such as "stream", is also a word of many messages.
+        SECRET_SPLITTER
+                .omitEmptyStrings()
+                .splitToStream(visiblePath)
+                .forEach(name -> secrets.add(name.length() < MIN_SECRET_NAME_LENGTH ? "/" + name : name));
         List.copyOf(secrets).forEach(secret -> secrets.add(decodePercents(secret)));
         secrets.removeIf(String::isEmpty);
         secrets.sort(Comparator.comparingInt(String::length).reversed());

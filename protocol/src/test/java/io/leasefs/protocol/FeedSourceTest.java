@@ -22,11 +22,25 @@ class FeedSourceTest {
     void hidesSecrets(String url, String expectedText) throws LeaseFsException {
         FeedSource source = FeedSource.parseUrl(url);
 
-        assertThat(source).hasToString(expectedText);
+        assertThat(source.formatForAdmin()).isEqualTo(expectedText);
         assertThat(source.revealUrl()).isEqualToIgnoringCase(url);
         assertThat(source.redactMessage("cannot open " + url + " now"))
-                .isEqualTo("cannot open " + expectedText + " now");
+                .isEqualTo("cannot open " + source + " now")
+                .doesNotContain("secret");
         assertThat(source.redactMessage("the key p@secret is wrong")).doesNotContain("secret");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "rtsps://camera:7441/k3yInPath?enableSrtp, rtsps://camera:7441/***",
+        "http://user:word@camera/k3yInPath/live.m3u8, http://***@camera/***",
+        "rtmp://server/k3yInPath/name, rtmp://server/***"
+    })
+    void hidesPath(String url, String expectedText) throws LeaseFsException {
+        FeedSource source = FeedSource.parseUrl(url);
+
+        assertThat(source).hasToString(expectedText);
+        assertThat(source.redactMessage("no stream k3yInPath at " + url)).isEqualTo("no stream *** at " + expectedText);
     }
 
     @ParameterizedTest

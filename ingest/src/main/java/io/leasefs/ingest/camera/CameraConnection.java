@@ -42,6 +42,9 @@ public interface CameraConnection {
     /** Includes the frames before the first key frame, which the stream omits. */
     long getVideoFrameCount();
 
+    /** Returns whether the frames arrive a segment at a time, as with HLS. */
+    boolean isSegmented();
+
     /** Returns null until the last byte has been buffered. */
     @Nullable
     Outcome findOutcome();

@@ -252,6 +252,12 @@ public final class CameraInput implements InputSource {
 
     /** A camera with few frames, or with segments, is silent only after longer than its usual pause. */
     private long getSilenceMillis() {
+        if (connection != null
+                && connection.isSegmented()
+                && getNowMillis() - connectMillis < HTTP_SILENCE_TIMEOUT_MILLIS) {
+            // The first segments arrive together, so the usual pause is unknown.
+            return HTTP_SILENCE_TIMEOUT_MILLIS;
+        }
         return Math.max(MIN_SILENCE_MILLIS, 3 * maxPauseMillis / 2);
     }
 

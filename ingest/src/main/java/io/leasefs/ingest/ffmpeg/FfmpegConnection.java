@@ -38,6 +38,7 @@ final class FfmpegConnection implements CameraConnection {
     private volatile @Nullable Defect loggedDefect;
     private volatile @Nullable Tracks tracks;
     private volatile long videoFrameCount;
+    private volatile boolean isSegmented;
     private volatile @Nullable Outcome outcome;
 
     FfmpegConnection(String executable, FeedSource source, RemuxOptions options, Runnable wakeUp) {
@@ -89,6 +90,11 @@ final class FfmpegConnection implements CameraConnection {
     @Override
     public @Nullable Tracks findTracks() {
         return tracks;
+    }
+
+    @Override
+    public boolean isSegmented() {
+        return isSegmented;
     }
 
     @Override
@@ -163,6 +169,7 @@ final class FfmpegConnection implements CameraConnection {
             for (String line; (line = lines.readLine()) != null; ) {
                 log.addLine(line);
                 videoFrameCount = log.getVideoFrameCount();
+                isSegmented = log.isSegmented();
                 loggedDefect = log.findDefect();
                 if (log.isOutputOpen() && !areOptionsSuitable.isDone()) {
                     tracks = log.getTracks();

@@ -61,6 +61,7 @@ final class FfmpegLog {
     private boolean lacksTimestamp;
     private boolean lacksAacConfiguration;
     private boolean isFlv;
+    private boolean isSegmented;
     private long videoFrameCount;
     private @Nullable String change;
 
@@ -77,6 +78,10 @@ final class FfmpegLog {
 
     Tracks getTracks() {
         return new Tracks(!videoCodecs.isEmpty(), !audioCodecs.isEmpty());
+    }
+
+    boolean isSegmented() {
+        return isSegmented;
     }
 
     long getVideoFrameCount() {
@@ -100,6 +105,7 @@ final class FfmpegLog {
         if (change == null) {
             change = changes.findChange(line);
         }
+        isSegmented |= line.startsWith("[hls @ ");
         isInputOpen |= line.startsWith("[info] Input #0");
         isOutputOpen |= line.startsWith("[info] Output #0");
         lacksParameters |= line.contains("Could not find codec parameters") && line.contains("Video:");

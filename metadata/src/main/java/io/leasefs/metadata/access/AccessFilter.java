@@ -8,6 +8,7 @@ import io.leasefs.metadata.namespace.FeedDirectories;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.namespace.MultipartUploads;
 import io.leasefs.metadata.namespace.TokenTable.TokenEntry;
+import io.leasefs.protocol.FeedDefinitions;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.security.ClusterSecrets;
@@ -18,7 +19,9 @@ import io.leasefs.protocol.wire.ChunkServerStatus;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.FeedStatus;
 import io.leasefs.protocol.wire.FileLease;
+import io.leasefs.protocol.wire.IngestFeed;
 import io.leasefs.protocol.wire.LogPosition;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
@@ -180,6 +183,11 @@ public final class AccessFilter {
                     request,
                     response ->
                             callback.accept(response.hasFailure() ? response : listFeedDirectories(token, request)));
+        } else if (request.hasListFeeds() && Permission.ADMIN.isHeldBy(token.record())) {
+            requestHandler.handleRequest(
+                    connection,
+                    request,
+                    response -> callback.accept(response.hasFailure() ? response : addSourcePaths(response)));
         } else if (request.hasListQuotasAfterDirectoryId()) {
             requestHandler.handleRequest(
                     connection,
@@ -211,6 +219,24 @@ public final class AccessFilter {
                     .setFeedDirectoryPage(FeedDirectories.listDirectories(
                             stateSupplier.get(), token, request.getListFeedDirectories()))
                     .build();
+        });
+    }
+
+    /** Many cameras have their secret in the path of the source, so no other token gets it. */
+    private MetadataResponse addSourcePaths(MetadataResponse response) {
+        return Responses.computeResponse(() -> {
+            MetadataResponse.Builder result = response.toBuilder();
+            for (FeedStatus.Builder status : result.getFeedPageBuilder().getFeedsBuilderList()) {
+                IngestFeed feed = stateSupplier
+                        .get()
+                        .getIngestTable()
+                        .findFeed(status.getDefinition().getDirectory());
+                if (feed != null) {
+                    status.setRedactedSource(
+                            FeedDefinitions.parseSource(feed.getDefinition()).formatForAdmin());
+                }
+            }
+            return result.build();
         });
     }
 

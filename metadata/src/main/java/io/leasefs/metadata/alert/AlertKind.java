@@ -78,6 +78,10 @@ public enum AlertKind {
     INGEST_CLUSTER_SLOW(WARNING, "cameras wait for the cluster", "as for `ingest_camera_failed`"),
     INGEST_UNASSIGNED(
             WARNING, "no live ingest server has room for the named cameras", "start one, or raise `max.feeds`"),
+    INGEST_SERVER_FAILED(
+            WARNING,
+            "ingest servers without feeds have fallen silent, or their spool disks have failed, in the last 10 min",
+            "check their logs and disks, and restart them"),
     INGEST_NO_STANDBY(
             WARNING,
             "cameras with `--receivers 2` lack a working second receiver in another failure domain",

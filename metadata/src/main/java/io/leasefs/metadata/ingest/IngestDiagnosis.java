@@ -128,6 +128,19 @@ public final class IngestDiagnosis {
                                     .formatted(joinNames(unprotectedDirectories)),
                             "Run `leasefs feed show DIRECTORY`. Start an ingest server in another failure domain, or let the camera accept two connections."));
         }
+        List<String> failedServerNames = membersByName.values().stream()
+                .filter(member -> member.getStatuses().isEmpty()
+                        && !member.isStopping
+                        && (!member.isLive || member.hasSpoolFault(leader.getLeaseClockNanos())))
+                .map(member -> member.name)
+                .toList();
+        if (!failedServerNames.isEmpty()) {
+            status.addAlerts(createAlert(
+                    AlertKind.INGEST_SERVER_FAILED,
+                    "These ingest servers are silent, or their spools have failed: %s."
+                            .formatted(joinNames(failedServerNames)),
+                    "Check their logs and spool disks, and restart them."));
+        }
         return status.build();
     }
 

@@ -400,23 +400,24 @@ public final class IngestManager {
             return;
         }
         double movedWeight = 0;
-        for (ReceiverStatus status : source.getStatuses().values()) {
-            String directory = status.getDirectory();
+        for (String directory : source.getStatuses().keySet()) {
             if (planner.getMoveCount() == MAX_MOVE_COUNT) {
                 return;
             }
-            if ((status.getState() != IngestState.RECORDING && status.getState() != IngestState.STANDBY)
+            IngestFeed feed = getFeed(directory);
+            List<IngestMember> receivers = planner.listReceivers(feed);
+            if (receivers.size() > feed.getDefinition().getReceiverCount()
+                    || !receivers.stream().allMatch(member -> isWorking(member.getStatus(directory)))
                     || !planner.canMove(directory, source)) {
                 continue;
             }
-            List<IngestMember> receivers = planner.listReceivers(getFeed(directory));
             var peers = new ArrayList<>(receivers);
             peers.remove(source);
             IngestMember target = planner.selectMoveTarget(receivers, peers, nowNanos);
             if (target == null) {
                 continue;
             }
-            double weight = movedWeight + IngestMember.computeWeight(status);
+            double weight = movedWeight + IngestMember.computeWeight(source.getStatus(directory));
             if (nowNanos - target.liveSinceNanos < MIN_UPTIME_NANOS
                     || source.computeLoad(-weight) < target.computeLoad(weight - 0.5)
                     || source.computeLoad(-movedWeight) < MIN_LOAD_RATIO * target.computeLoad(movedWeight)) {
@@ -430,6 +431,10 @@ public final class IngestManager {
                 changedDirectories.add(directory);
             }
         }
+    }
+
+    private static boolean isWorking(ReceiverStatus status) {
+        return status.getState() == IngestState.RECORDING || status.getState() == IngestState.STANDBY;
     }
 
     private void applyChange(String directory, @Nullable IngestFeed before, @Nullable IngestFeed after) {

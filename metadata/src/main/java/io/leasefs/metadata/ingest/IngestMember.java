@@ -133,7 +133,11 @@ final class IngestMember {
 
     /** Returns false if its spools or its link to the chunk servers are known to fail. */
     boolean canStoreInput(long nowNanos) {
-        return !isUploadBlocked && nowNanos - spoolFaultNanos >= FAULT_RETENTION_NANOS;
+        return !isUploadBlocked && !hasSpoolFault(nowNanos);
+    }
+
+    boolean hasSpoolFault(long nowNanos) {
+        return nowNanos - spoolFaultNanos < FAULT_RETENTION_NANOS;
     }
 
     /** Returns whether it should get a feed only if no other server can. */

@@ -43,8 +43,8 @@ final class ReceiverPlanner {
     /** Exceeds the longest group of pictures. A receiver reports any other delay as a failure. */
     private static final long TRIAL_START_TIMEOUT_NANOS = Duration.ofMinutes(6).toNanos();
 
-    private static final long TRIAL_UPLOAD_TIMEOUT_NANOS =
-            Duration.ofSeconds(20).toNanos();
+    /** For a trial that has had input, but has not replaced a receiver. */
+    private static final long TRIAL_INPUT_TIMEOUT_NANOS = Duration.ofSeconds(20).toNanos();
 
     /** Another server may not have these failures. A refused password is left out, because more attempts can lock the account. */
     private static final Set<IngestState> SERVER_DEPENDENT_STATES = EnumSet.of(
@@ -319,7 +319,10 @@ final class ReceiverPlanner {
             IngestMember server = receivers.get(receiverCount);
             long timeoutNanos = switch (getState(server, directory)) {
                 case STARTING -> TRIAL_START_TIMEOUT_NANOS;
-                case STANDBY -> TRIAL_UPLOAD_TIMEOUT_NANOS;
+                case STANDBY -> TRIAL_INPUT_TIMEOUT_NANOS;
+                // A new receiver does not know the camera's usual pause yet.
+                case CAMERA_SILENT ->
+                    server.getStatus(directory).getBytesPerSecond() > 0 ? TRIAL_INPUT_TIMEOUT_NANOS : 0;
                 default -> 0;
             };
             return hasPassed(server.getChangeNanos(directory) + timeoutNanos, nowNanos)

@@ -1,5 +1,7 @@
 package io.leasefs.simulator.ingest;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import io.leasefs.client.FeedClient;
 import io.leasefs.client.simulation.SimulatedClient;
@@ -24,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -34,6 +37,13 @@ public final class IngestRun {
     private static final int SERVER_COUNT = 3;
     private static final int FEED_COUNT = 4;
     private static final int FAULT_COUNT = 4;
+    private static final int MAX_WRITER_CHANGES_PER_FAULT = 4;
+    private static final int MAX_CONNECTIONS_PER_CAMERA = 5;
+    private static final int MAX_SPOOLS_PER_FEED = 3;
+
+    /** A feed has left a server that cannot store it within this time. */
+    private static final Duration MAX_MOVE_DELAY = Duration.ofSeconds(25);
+
     private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(3);
 
     /** Exceeds the uptime after which the rebalancer uses a server. */
@@ -49,13 +59,20 @@ public final class IngestRun {
         CUT_OFF_CAMERAS,
         STOP_SERVER,
         BREAK_CAMERA_CONNECTION,
+        DROP_FRAMES,
+        CUT_OFF_CHUNK_SERVERS,
+        HANG_DISK,
+        /** A server stops while another cannot reach the cameras. */
+        STOP_BESIDE_CUT_OFF_SERVER,
         CHANGE_SEGMENT_TIME,
+        // The following ones affect all ingest servers alike.
         CRASH_LEADER,
         PAUSE_LEADER,
-        ISOLATE_LEADER
+        ISOLATE_LEADER,
+        ISOLATE_ALL_SERVERS
     }
 
-    private record Feed(FeedDefinition definition, FootageChecker checker) {
+    private record Feed(FeedDefinition definition, SimulatedCamera camera, FootageChecker checker) {
         String getDirectory() {
             return definition.getDirectory();
         }
@@ -67,6 +84,8 @@ public final class IngestRun {
     private final List<SimulatedIngestServer> servers = new ArrayList<>();
     private final List<Feed> feeds = new ArrayList<>();
     private final SimulatedClient operator;
+    private final Map<String, String> writerNamesByDirectory = new HashMap<>();
+    private final Multiset<String> movedDirectories = HashMultiset.create();
     private long lastAssignmentNanos;
 
     public IngestRun(Scheduler scheduler, Consumer<String> eventCounter) {
@@ -87,7 +106,7 @@ public final class IngestRun {
                     .setSegmentMillis(drawSegmentMillis())
                     .setReceiverCount(1 + index % 2)
                     .build();
-            feeds.add(new Feed(definition, new FootageChecker(cluster, definition.getDirectory(), camera)));
+            feeds.add(new Feed(definition, camera, new FootageChecker(cluster, definition.getDirectory(), camera)));
         }
         for (int index = 0; index < SERVER_COUNT; index++) {
             servers.add(new SimulatedIngestServer(cluster, "ingest-" + index, "rack-" + index, camerasByUrl));
@@ -107,12 +126,14 @@ public final class IngestRun {
             Feed feed = scheduler.drawElement(feeds);
             scheduler.writeTrace("FAULT %s for %s, at the writer of %s", fault, duration, feed.getDirectory());
             eventCounter.accept("ingest fault " + fault);
+            movedDirectories.clear();
             feeds.forEach(each -> each.checker().permitRepetition(duration));
             if (isLeaderFault) {
                 injectLeaderFault(fault, duration);
             } else {
                 injectServerFault(fault, feed, duration);
             }
+            checkResources();
             cluster.runFor(Duration.ofSeconds(5));
         }
         waitUntilRecording(Duration.ZERO);
@@ -168,12 +189,33 @@ public final class IngestRun {
                 cluster.runFor(duration);
                 server.setCutOffFromCameras(false);
             }
-            case STOP_SERVER -> {
-                if (!server.stopProcess()) {
-                    throw new InvariantViolation("ingest-liveness", server.name + " has stopped with a backlog");
+            case STOP_SERVER -> stopServer(server, duration);
+            case STOP_BESIDE_CUT_OFF_SERVER -> {
+                SimulatedIngestServer cutOffServer = servers.get((servers.indexOf(server) + 1) % SERVER_COUNT);
+                permitLosses(List.of(cutOffServer), 1);
+                cutOffServer.setCutOffFromCameras(true);
+                cluster.runFor(MAX_MOVE_DELAY);
+                stopServer(server, duration);
+                cutOffServer.setCutOffFromCameras(false);
+            }
+            case DROP_FRAMES -> {
+                if (feed.definition().getReceiverCount() == 1) {
+                    feed.checker().permitLoss(1);
                 }
-                server.wipeDisk();
-                cluster.runFor(duration);
+                server.getLastConnection(feed.definition().getSource().toStringUtf8())
+                        .dropFrames(scheduler.getRandom().nextInt(1, 12));
+            }
+            case CUT_OFF_CHUNK_SERVERS -> {
+                server.cutOffFrom(cluster.getChunkServers());
+                runUntilFeedsHaveLeft(server, duration);
+                cluster.removePartitions();
+            }
+            case HANG_DISK -> {
+                // The detection of the stall precedes the failover.
+                permitLosses(List.of(server), 2);
+                server.hangDisk();
+                runUntilFeedsHaveLeft(server, duration);
+                server.node.crashProcess();
                 server.restartProcess();
             }
             case BREAK_CAMERA_CONNECTION -> {
@@ -188,6 +230,51 @@ public final class IngestRun {
                         List.of(feed.definition().toBuilder()
                                 .setSegmentMillis(drawSegmentMillis())
                                 .build()));
+        }
+    }
+
+    private void stopServer(SimulatedIngestServer server, Duration duration) {
+        if (!server.stopProcess()) {
+            throw new InvariantViolation("ingest-liveness", server.name + " has stopped with a backlog");
+        }
+        server.wipeDisk();
+        cluster.runFor(duration);
+        server.restartProcess();
+    }
+
+    private void runUntilFeedsHaveLeft(SimulatedIngestServer server, Duration duration) {
+        cluster.runFor(duration);
+        if (duration.compareTo(MAX_MOVE_DELAY) > 0
+                && feeds.stream().anyMatch(feed -> getWriter(feed).equals(server))) {
+            throw new InvariantViolation("ingest-liveness", server.name + " keeps a feed that it cannot store");
+        }
+    }
+
+    private void checkResources() {
+        for (SimulatedIngestServer server : servers) {
+            int count = Math.max(server.getThreadCount(), server.getSpoolCount());
+            if (count > MAX_SPOOLS_PER_FEED * FEED_COUNT) {
+                throw new InvariantViolation(
+                        "ingest-resources", "%s has %d threads or spools".formatted(server.name, count));
+            }
+        }
+        for (Feed feed : feeds) {
+            int count = feed.camera().countOpenConnections();
+            if (count > MAX_CONNECTIONS_PER_CAMERA) {
+                throw new InvariantViolation(
+                        "ingest-resources", "%s has %d connections".formatted(feed.getDirectory(), count));
+            }
+        }
+    }
+
+    private void countMove(String directory, List<String> receiverNames) {
+        String writerName = receiverNames.isEmpty() ? "" : receiverNames.getFirst();
+        if (!writerName.equals(writerNamesByDirectory.put(directory, writerName))
+                && movedDirectories.add(directory, 1) >= MAX_WRITER_CHANGES_PER_FAULT) {
+            throw new InvariantViolation(
+                    "ingest-stable-assignment",
+                    "%s has changed its writer over %d times for one fault"
+                            .formatted(directory, MAX_WRITER_CHANGES_PER_FAULT));
         }
     }
 
@@ -215,6 +302,11 @@ public final class IngestRun {
                 leader.pauseProcess();
                 cluster.runFor(duration);
                 leader.resumeProcess();
+            }
+            case ISOLATE_ALL_SERVERS -> {
+                servers.forEach(server -> cluster.isolateNode(server.node));
+                cluster.runFor(duration);
+                cluster.removePartitions();
             }
             default -> {
                 cluster.isolateNode(leader);
@@ -248,6 +340,9 @@ public final class IngestRun {
                     edit.getAssignFeed().getAssignment().getReceiversList());
             eventCounter.accept("ingest assignments");
             lastAssignmentNanos = scheduler.getNanoTime();
+            countMove(
+                    edit.getAssignFeed().getDirectory(),
+                    edit.getAssignFeed().getAssignment().getReceiversList());
         }
         FeedEdit feedEdit = edit.getClientEdit().getFeed();
         String claimant = feedEdit.getClaim().getIngestServerName();

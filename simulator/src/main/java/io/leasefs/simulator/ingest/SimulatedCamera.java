@@ -36,11 +36,15 @@ final class SimulatedCamera {
     /** What later connections report. */
     Tracks tracks = new Tracks(true, false);
 
+    Duration extraSetupTime = Duration.ZERO;
+
     int connectionCount;
     int maxConnectionCount = Integer.MAX_VALUE;
 
     /** The frames arrive in bursts of this many, as the segments of HLS do. A connection starts with the last burst. */
     int burstFrameCount = 1;
+
+    boolean isSegmented;
 
     private final List<Connection> connections = new ArrayList<>();
 
@@ -92,7 +96,7 @@ final class SimulatedCamera {
         Connection() {
             long setupNanos =
                     scheduler.getRandom().nextLong(Duration.ofMillis(500).toNanos());
-            setupFrameNumber = getFrameNumber(scheduler.getNanoTime() + setupNanos);
+            setupFrameNumber = getFrameNumber(scheduler.getNanoTime() + setupNanos + extraSetupTime.toNanos());
             firstFrameNumber = burstFrameCount == 1
                     ? (setupFrameNumber / groupFrameCount + 1) * groupFrameCount
                     : Math.max(0, setupFrameNumber / burstFrameCount - 1) * burstFrameCount;
@@ -161,6 +165,11 @@ final class SimulatedCamera {
         @Override
         public Tracks findTracks() {
             return connectionTracks;
+        }
+
+        @Override
+        public boolean isSegmented() {
+            return isSegmented;
         }
 
         @Override

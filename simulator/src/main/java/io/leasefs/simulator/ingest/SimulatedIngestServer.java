@@ -60,6 +60,7 @@ final class SimulatedIngestServer implements IngestHost {
         node.restartProcess();
         loops.clear();
         connections.forEach(SimulatedCamera.Connection::abortConnection);
+        connections.clear();
         isDiskHung = false;
         server = startServer();
     }

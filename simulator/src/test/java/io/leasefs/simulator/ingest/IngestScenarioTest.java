@@ -202,6 +202,21 @@ class IngestScenarioTest {
     }
 
     @Test
+    void onlyAdminSeesPathOfSource() throws Exception {
+        changeFeeds(
+                Operation.ADD,
+                List.of(createDefinition("/a", 1)
+                        .setSource(ByteString.copyFromUtf8(URL + "/secret"))
+                        .build()));
+        var token = cluster.waitForResult(client.createToken("reader", Set.of(Permission.READ), List.of("/")));
+
+        FeedPage page = cluster.waitForResult(new FeedClient(client.withToken(token)).listFeedPage("/", ""));
+
+        assertThat(page.getFeeds(0).getRedactedSource()).isEqualTo(URL + "/***");
+        assertThat(listFeeds().getFirst().getRedactedSource()).isEqualTo(URL + "/secret");
+    }
+
+    @Test
     void invalidDefinitionChangesNoFeedOfItsEdit() throws Exception {
         operator.writeFile("/file", new byte[1]);
 

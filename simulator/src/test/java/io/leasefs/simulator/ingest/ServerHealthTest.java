@@ -1,11 +1,13 @@
 package io.leasefs.simulator.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.leasefs.client.FileStatus;
 import io.leasefs.protocol.wire.ChangeFeeds.Operation;
 import io.leasefs.protocol.wire.FeedStatus;
 import io.leasefs.protocol.wire.IngestState;
+import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
@@ -138,6 +140,16 @@ class ServerHealthTest extends IngestFixture {
     }
 
     @Test
+    void rebalancerRemovesNoTrial() throws Exception {
+        startRecording(4, 4, 1);
+
+        servers.subList(0, 3).forEach(server -> server.setCutOffFromCameras(true));
+        runSeconds(15);
+
+        assertRecording();
+    }
+
+    @Test
     void pausesOfLeaderDoNotHideDeadServer() throws Exception {
         startRecording(2, 1, 1);
 
@@ -163,6 +175,73 @@ class ServerHealthTest extends IngestFixture {
 
         assertThat(assignments).extracting(List::getFirst).containsOnly(getReceiver(0).name);
         assertThat(getCamera(0).connectionCount).isLessThanOrEqualTo(3);
+    }
+
+    @Test
+    void sourceWithLongPausesLeavesServerThatIsCutOff() throws Exception {
+        getCamera(0).burstFrameCount = 35;
+        startRecording(2, 1, 1);
+
+        getReceiver(0).setCutOffFromCameras(true);
+        runSeconds(45);
+
+        assertRecording();
+    }
+
+    @Test
+    void segmentedSourceIsNeverSilent() throws Exception {
+        getCamera(0).burstFrameCount = 35;
+        getCamera(0).isSegmented = true;
+        startServers(2);
+        addFeeds(1, 1);
+
+        runSeconds(90);
+
+        assertRecording();
+        assertThat(getCamera(0).connectionCount).isOne();
+    }
+
+    @Test
+    void deadServerWithoutFeedsRaisesAlert() throws Exception {
+        startRecording(2, 1, 1);
+
+        SimulatedIngestServer idleServer = servers.get(1 - servers.indexOf(getReceiver(0)));
+        idleServer.node.cutPower();
+        runSeconds(5);
+        assertThat(listAlertKinds()).contains("ingest_server_failed");
+
+        idleServer.restartProcess();
+        runSeconds(5);
+        assertThat(listAlertKinds()).doesNotContain("ingest_server_failed");
+    }
+
+    @Test
+    @ExpectedFailure("a server that is cut off from the leader stores what it receives after `feed pause`")
+    void pauseStopsServerThatIsCutOffFromLeader() throws Exception {
+        startRecording(1, 1, 1);
+        servers.getFirst().cutOffFrom(cluster.getMetadataServers());
+
+        changeFeed(Operation.UPDATE, createChange(0).setIsPaused(true));
+        runSeconds(15);
+        int lateNumber = SimulatedCamera.getFrameNumber(cluster.getScheduler().getNanoTime());
+        runSeconds(25);
+        cluster.removePartitions();
+        runSeconds(90);
+
+        assertThat(listFrames()).allMatch(number -> number < lateNumber);
+    }
+
+    @Test
+    @ExpectedFailure("a takeover also loses the time that an overloaded successor needs to start ffmpeg")
+    void takeoverBySlowServerLosesAtMostFiveSeconds() throws Exception {
+        startRecording(2, 1, 1);
+        getCamera(0).extraSetupTime = Duration.ofSeconds(4);
+
+        checkers.getFirst().permitLoss(1);
+        getReceiver(0).node.cutPower();
+        runSeconds(20);
+
+        assertThatCode(this::checkFootage).doesNotThrowAnyException();
     }
 
     @Test
