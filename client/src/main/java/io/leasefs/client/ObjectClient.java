@@ -3,6 +3,7 @@ package io.leasefs.client;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.leasefs.client.metadata.MetadataClient;
 import io.leasefs.client.write.AsyncWriter;
+import io.leasefs.protocol.CaptureMark;
 import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.EditResult;
@@ -18,6 +19,7 @@ import io.leasefs.protocol.wire.PartPage;
 import io.leasefs.protocol.wire.PartStatus;
 import io.leasefs.protocol.wire.S3Credentials;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The operations behind S3's writes. {@code object.proto} describes the requests. */
@@ -82,6 +84,12 @@ public final class ObjectClient {
     /** Returns the status at the open of {@code input}, which has the attributes of an object that was opened by its path. */
     public static InodeStatus getStatusAtOpen(LeaseFsInputStream input) {
         return input.getReader().getFirstStatus();
+    }
+
+    /** Returns the capture marks of a range of {@code input}, which a copy must store again. */
+    public static List<CaptureMark> readCaptureMarks(LeaseFsInputStream input, long startOffset, long endOffset)
+            throws IOException {
+        return BlockingCalls.waitForResult(input.getReader().readCaptureMarks(startOffset, endOffset));
     }
 
     /** Returns the {@link FileStatus#writerEpoch} that the file of {@code output} has after its close. */

@@ -4,11 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.leasefs.client.LeaseFsInputStream;
+import io.leasefs.client.LeaseFsOutputStream;
+import io.leasefs.client.ObjectClient;
+import io.leasefs.protocol.CaptureMark;
+import io.leasefs.protocol.CaptureTime;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Copies and completions. A stopped chunk server holds one back between its read and its publication. */
@@ -28,6 +34,32 @@ class S3CopyTest extends S3TestCase {
         assertThat(readText("/a")).isEqualTo("space");
         assertThat(readText("/b")).isEqualTo("plus");
         assertThat(readText("/part")).isEqualTo("space");
+    }
+
+    @Test
+    void copiesKeepCaptureTimes() throws Exception {
+        var expectedMarks = List.of(
+                new CaptureMark(0, new CaptureTime(1_000_000, true, true)),
+                new CaptureMark(10, new CaptureTime(2_000_000, true, false)),
+                new CaptureMark(20, new CaptureTime(3_000_000, false, false)));
+        try (LeaseFsOutputStream output = gateway.client.createFile(bucket + "/a")) {
+            for (CaptureMark mark : expectedMarks) {
+                output.startPacket(mark.time());
+                output.write(new byte[10]);
+            }
+        }
+        String upload =
+                "/parts?uploadId=" + sendRequest("POST", "/parts?uploads", "").getElement("UploadId");
+
+        assertOutcome("ok", "PUT", "/a", "", "x-amz-copy-source", bucket + "/a", "x-amz-metadata-directive", "REPLACE");
+        Reply part = sendRequest("PUT", upload + "&partNumber=1", "", "x-amz-copy-source", bucket + "/a");
+        assertOutcome("ok", "POST", upload, formatParts(1, part.getElement("ETag")));
+
+        for (String key : List.of("/a", "/parts")) {
+            try (LeaseFsInputStream input = gateway.client.openFile(bucket + key)) {
+                assertThat(ObjectClient.readCaptureMarks(input, 0, 30)).isEqualTo(expectedMarks);
+            }
+        }
     }
 
     @Test

@@ -30,6 +30,7 @@ import io.leasefs.metadata.rpc.RequestScheduler;
 import io.leasefs.metadata.rpc.UpgradeFinalizer;
 import io.leasefs.metadata.storage.StorageManager;
 import io.leasefs.metadata.wire.Contacts;
+import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.LogEntry;
 import io.leasefs.metadata.wire.LogState;
 import io.leasefs.protocol.Protocols;
@@ -386,7 +387,20 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
     @Override
     public void freezeBackup(BiConsumer<LogPosition, FrozenImage> onImage, Consumer<Failure> onFailure) {
         long deadlineNanos = loop.getNanoTime() + LOG_CONFIRMATION_TIMEOUT.toNanos();
-        loop.schedule(BACKUP_DELAY.toNanos(), () -> tryFreezeBackup(deadlineNanos, onImage, onFailure));
+        Runnable freezer =
+                () -> loop.schedule(BACKUP_DELAY.toNanos(), () -> tryFreezeBackup(deadlineNanos, onImage, onFailure));
+        // Without the salt, a restore would invalidate the S3 keys and links that are first issued after this backup.
+        if (leader != null
+                && getStorage().findServiceRefusal() == null
+                && state.getTokens().getSigningSalt().isEmpty()) {
+            leader.proposeEdit(
+                    Edit.newBuilder()
+                            .setSigningSalt(Token.generateToken().computeHash())
+                            .build(),
+                    _ -> freezer.run());
+        } else {
+            freezer.run();
+        }
     }
 
     /** Refuses an image that may lack acknowledged edits, because it could replace a complete backup. */

@@ -87,7 +87,7 @@ public final class ClipCommand extends ClientCommand {
         LeaseFsOutputStream output = client.createFile(
                 targetPath, CreateOptions.DEFAULT.withCreateParents(true).withPublishOnClose(true));
         try {
-            clip.writeTo(output);
+            clip.saveTo(output);
             output.close();
         } finally {
             output.abort();

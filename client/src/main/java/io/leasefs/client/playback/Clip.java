@@ -1,5 +1,6 @@
 package io.leasefs.client.playback;
 
+import io.leasefs.client.LeaseFsOutputStream;
 import io.leasefs.media.scan.ContainerFormat;
 import io.leasefs.media.splice.Container;
 import java.io.Closeable;
@@ -64,6 +65,15 @@ public final class Clip implements Closeable {
         var writer = new PieceWriter(output, false);
         for (Piece piece : pieces) {
             writer.writePiece(piece, false);
+        }
+    }
+
+    /** Like {@link #writeTo}, and also stores the capture times, unless the clip is estimated. */
+    public void saveTo(LeaseFsOutputStream output) throws IOException {
+        if (isEstimated()) {
+            writeTo(output);
+        } else {
+            ClipSaver.savePieces(pieces, output);
         }
     }
 

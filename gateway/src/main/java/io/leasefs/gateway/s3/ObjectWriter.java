@@ -9,6 +9,8 @@ import io.leasefs.gateway.upload.UploadRequests;
 import io.leasefs.http.FileVersion;
 import io.leasefs.http.HttpExchange;
 import io.leasefs.http.RequestConditions;
+import io.leasefs.protocol.CaptureMark;
+import io.leasefs.protocol.CaptureTime;
 import io.leasefs.protocol.Manifests;
 import io.leasefs.protocol.error.AlreadyExistsException;
 import io.leasefs.protocol.error.LeaseFsException;
@@ -37,9 +39,17 @@ final class ObjectWriter {
 
     private static final int COPY_BUFFER_BYTES = 256 << 10;
 
+    /** A copy reads the capture marks of this many bytes at a time. */
+    private static final long MARK_WINDOW_BYTES = 64 << 20;
+
+    interface Output extends HttpExchange.BodyConsumer {
+        /** Gives the next byte a capture time. */
+        void startPacket(CaptureTime time);
+    }
+
     interface Content {
         /** Returns the checksum to store, or the empty message. If it throws, nothing is stored. */
-        ObjectChecksum writeBytes(HttpExchange.BodyConsumer output) throws IOException;
+        ObjectChecksum writeBytes(Output output) throws IOException;
     }
 
     record StoredObject(String entityTag, ObjectChecksum checksum) {}
@@ -85,16 +95,32 @@ final class ObjectWriter {
         return writer;
     }
 
-    /** Passes the next {@code length} bytes of {@code input} to {@code output}, and to each of {@code digests}. */
-    static void copyBytes(
-            LeaseFsInputStream input,
-            long length,
-            List<ChecksumAlgorithm.Digest> digests,
-            HttpExchange.BodyConsumer output)
+    /** Passes the next {@code length} bytes of {@code input} to {@code output} with their capture times, and to each of {@code digests}. */
+    static void copyBytes(LeaseFsInputStream input, long length, List<ChecksumAlgorithm.Digest> digests, Output output)
             throws IOException {
-        input.setExpectedEndOffset(input.getPosition() + length);
+        long endOffset = input.getPosition() + length;
+        input.setExpectedEndOffset(endOffset);
         ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(length, COPY_BUFFER_BYTES));
-        for (long remainingBytes = length; remainingBytes > 0; remainingBytes -= buffer.limit()) {
+        while (input.getPosition() < endOffset) {
+            long windowEndOffset = Math.min(endOffset, input.getPosition() + MARK_WINDOW_BYTES);
+            for (CaptureMark mark : ObjectClient.readCaptureMarks(input, input.getPosition(), windowEndOffset)) {
+                copyUpToOffset(input, mark.offset(), buffer, digests, output);
+                output.startPacket(mark.time());
+            }
+            copyUpToOffset(input, windowEndOffset, buffer, digests, output);
+        }
+    }
+
+    private static void copyUpToOffset(
+            LeaseFsInputStream input,
+            long endOffset,
+            ByteBuffer buffer,
+            List<ChecksumAlgorithm.Digest> digests,
+            Output output)
+            throws IOException {
+        for (long remainingBytes = endOffset - input.getPosition();
+                remainingBytes > 0;
+                remainingBytes -= buffer.limit()) {
             if (input.read(buffer.clear().limit((int) Math.min(remainingBytes, COPY_BUFFER_BYTES))) < 0) {
                 throw new EOFException("file %d ends %d bytes early".formatted(input.getFileId(), remainingBytes));
             }
@@ -163,11 +189,19 @@ final class ObjectWriter {
         try {
             boolean isPart = creation.getObject().getPartNumber() != 0;
             ChecksumAlgorithm.Digest partDigest = ChecksumAlgorithm.MD5.createDigest();
-            ObjectChecksum checksum = content.writeBytes(bytes -> {
-                if (isPart) {
-                    partDigest.addBytes(bytes);
+            ObjectChecksum checksum = content.writeBytes(new Output() {
+                @Override
+                public void consumeBytes(ByteBuffer bytes) throws IOException {
+                    if (isPart) {
+                        partDigest.addBytes(bytes);
+                    }
+                    output.write(bytes);
                 }
-                output.write(bytes);
+
+                @Override
+                public void startPacket(CaptureTime time) {
+                    output.startPacket(time);
+                }
             });
             ByteString md5 = isPart ? partDigest.finishValue() : ByteString.EMPTY;
             if (isPart || !checksum.equals(creation.getObject().getAttributes().getChecksum())) {

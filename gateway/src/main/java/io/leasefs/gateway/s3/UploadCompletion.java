@@ -6,7 +6,6 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.leasefs.client.LeaseFsInputStream;
 import io.leasefs.http.FileVersion;
-import io.leasefs.http.HttpExchange;
 import io.leasefs.http.HttpStatusException;
 import io.leasefs.protocol.S3Names;
 import io.leasefs.protocol.error.NotFoundException;
@@ -177,8 +176,8 @@ final class UploadCompletion {
     }
 
     /** Returns the checksum of the algorithm and type of {@code declaration}. */
-    private ObjectChecksum writeParts(
-            List<PartStatus> parts, ObjectChecksum declaration, HttpExchange.BodyConsumer output) throws IOException {
+    private ObjectChecksum writeParts(List<PartStatus> parts, ObjectChecksum declaration, ObjectWriter.Output output)
+            throws IOException {
         ChecksumAlgorithm algorithm = ChecksumAlgorithm.parseOptionalName(declaration.getAlgorithm());
         if (algorithm == null) {
             for (PartStatus part : parts) {
@@ -201,7 +200,7 @@ final class UploadCompletion {
                 .build();
     }
 
-    private void writePart(PartStatus part, List<ChecksumAlgorithm.Digest> digests, HttpExchange.BodyConsumer output)
+    private void writePart(PartStatus part, List<ChecksumAlgorithm.Digest> digests, ObjectWriter.Output output)
             throws IOException {
         try (LeaseFsInputStream input = request.getObjectClient().openPart(part)) {
             ObjectWriter.copyBytes(input, part.getLength(), digests, output);

@@ -9,6 +9,7 @@ import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.namespace.Namespace;
 import io.leasefs.metadata.namespace.TokenTable;
 import io.leasefs.metadata.namespace.TokenTable.TokenEntry;
+import io.leasefs.metadata.wire.Maintenance;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.error.UnauthenticatedException;
@@ -56,7 +57,10 @@ final class Authorizer {
 
     /** A null {@code token} is unknown. The lost edits may have created it, so it is suspended like the others. */
     static void checkNotSuspended(MetadataState state, @Nullable TokenEntry token) throws LeaseFsException {
-        if (state.getMaintenance().getAreTokensSuspended() && !ROOT_TOKEN.equals(token)) {
+        Maintenance maintenance = state.getMaintenance();
+        boolean isSuspended = maintenance.getAreTokensSuspended()
+                || (token == null && (maintenance.getAreUnknownTokensSuspended() || maintenance.getNeedsGeneration()));
+        if (isSuspended && !ROOT_TOKEN.equals(token)) {
             throw LeaseFsException.create(ErrorCode.UNAUTHENTICATED, "%s", UnauthenticatedException.SUSPENSION_MESSAGE);
         }
     }

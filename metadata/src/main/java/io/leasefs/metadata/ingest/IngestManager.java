@@ -6,6 +6,7 @@ import static io.leasefs.protocol.wire.ErrorCode.NO_SPACE;
 import static java.util.Objects.requireNonNull;
 
 import io.leasefs.metadata.namespace.IngestTable;
+import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.storage.LeaderContext;
 import io.leasefs.metadata.wire.AssignFeed;
 import io.leasefs.metadata.wire.Edit;
@@ -85,6 +86,7 @@ public final class IngestManager {
     private final Map<String, IngestMember> membersByName = new TreeMap<>();
     private final ReceiverPlanner planner = new ReceiverPlanner(membersByName);
     private final IngestDiagnosis diagnosis;
+    private final LostFeedDetector lostFeeds;
     private final LinkedHashSet<String> changedDirectories = new LinkedHashSet<>();
     private final Set<String> proposedDirectories = new HashSet<>();
 
@@ -110,10 +112,11 @@ public final class IngestManager {
     private long lastHeartbeatNanos;
     private long nextRetryNanos;
 
-    public IngestManager(EventLoop loop, LeaderContext leader, IngestTable table) {
+    public IngestManager(EventLoop loop, LeaderContext leader, MetadataState state) {
         this.loop = loop;
         this.leader = leader;
-        this.table = table;
+        this.table = state.getIngestTable();
+        lostFeeds = new LostFeedDetector(leader, state);
         diagnosis = new IngestDiagnosis(loop, leader, table, membersByName);
     }
 
@@ -184,14 +187,21 @@ public final class IngestManager {
     }
 
     public IngestHeartbeatResponse answerHeartbeat(IngestHeartbeat heartbeat) {
+        if (lostFeeds.inspectHeartbeat(heartbeat)) {
+            return IngestHeartbeatResponse.newBuilder()
+                    .setVersion(heartbeat.getVersion())
+                    .build();
+        }
         if (termNonce == 0) {
             // A term's number can repeat after a restore.
             termNonce = loop.getRandom().nextLong() | 1;
         }
         IngestMember member = getMember(heartbeat.getServerName());
         IngestHeartbeatResponse.Builder response = IngestHeartbeatResponse.newBuilder()
-                .setVersion(
-                        AssignmentVersion.newBuilder().setTermNonce(termNonce).setChangeCount(member.changeCount))
+                .setVersion(AssignmentVersion.newBuilder()
+                        .setTermNonce(termNonce)
+                        .setChangeCount(member.changeCount)
+                        .setGeneration(lostFeeds.getGeneration()))
                 .putAllStoredKeyFrames(member.pendingKeyFramesByDirectory)
                 .addAllUploadDirectories(member.uploadDirectories);
         member.pendingKeyFramesByDirectory.clear();

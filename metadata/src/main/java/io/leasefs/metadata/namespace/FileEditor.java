@@ -325,17 +325,30 @@ public final class FileEditor {
                         interruptedEpoch,
                         SalvageEditor.restartSalvage(file)));
         if (lease.publication() != null) {
-            String path = UNPUBLISHED_DIRECTORY_PREFIX + idAllocator.getGeneration() + "/" + fileId;
             try {
                 namespace.linkFile(
                         file,
                         namespace.findFileTarget(CreateFile.newBuilder()
-                                .setPath(path)
+                                .setPath(findUnpublishedPath(fileId))
                                 .setCreateParents(true)
                                 .build()),
                         timeMillis);
             } catch (LeaseFsException _) {
                 namespace.removeFile(file);
+            }
+        }
+    }
+
+    /** From log version 9 on, avoids a name that a user has taken. */
+    private String findUnpublishedPath(long fileId) throws LeaseFsException {
+        String prefix = UNPUBLISHED_DIRECTORY_PREFIX + idAllocator.getGeneration();
+        for (int number = 1; ; number++) {
+            String directory = number == 1 ? prefix : prefix + "-" + number;
+            String path = directory + "/" + fileId;
+            boolean isTaken = namespace.findPath(FilePath.parse(directory)) instanceof FileInode
+                    || namespace.findPath(FilePath.parse(path)) != null;
+            if (!isTaken || namespace.getLogFormatVersion() < LogFormat.VERSION_9) {
+                return path;
             }
         }
     }

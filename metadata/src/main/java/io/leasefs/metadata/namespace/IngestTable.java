@@ -19,9 +19,13 @@ import io.leasefs.protocol.wire.FeedEdit;
 import io.leasefs.protocol.wire.IngestFeed;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The logged definitions of the feeds that ingest servers record, and their assignments. See {@code ingest.proto}. */
@@ -36,10 +40,12 @@ public final class IngestTable {
     /** About 190,000 feeds with a directory and a source of 100 bytes together. */
     private static final int MAX_BYTES = 64 << 20;
 
+    private static final int MAX_LOST_FEED_COUNT = 10_000;
     private static final int OVERHEAD_BYTES_PER_FEED = 240;
     private static final long ASSIGNMENT_BYTES = 400;
 
     private final NavigableMap<String, IngestFeed> feedsByDirectory = new TreeMap<>();
+    private final NavigableSet<String> lostDirectories = new TreeSet<>();
     private final Namespace namespace;
     private final PathEditor pathEditor;
     private Listener listener = Listener.NONE;
@@ -77,6 +83,26 @@ public final class IngestTable {
         }
         return (startAfterDirectory.compareTo(firstDirectory) < 0 ? feeds : feeds.tailMap(startAfterDirectory, false))
                 .values();
+    }
+
+    /** Returns the feeds that a loss of metadata has removed, until an operator adds or removes them. */
+    public Set<String> getLostDirectories() {
+        return Collections.unmodifiableSet(lostDirectories);
+    }
+
+    /** Returns whether {@code directory} would be a further lost feed. */
+    public boolean canAddLostFeed(String directory) {
+        return findFeed(directory) == null
+                && !lostDirectories.contains(directory)
+                && lostDirectories.size() < MAX_LOST_FEED_COUNT;
+    }
+
+    void addLostFeeds(List<String> directories) {
+        for (String directory : directories) {
+            if (canAddLostFeed(directory)) {
+                lostDirectories.add(directory);
+            }
+        }
     }
 
     /** Estimates the heap of a feed with {@code definition} and an assignment. */
@@ -117,9 +143,14 @@ public final class IngestTable {
             throw LeaseFsException.create(INVALID_ARGUMENT, "the change of feeds has no known operation");
         }
         var changedFeeds = new TreeMap<String, IngestFeed>();
+        var listedDirectories = new HashSet<String>();
         long addedBytes = 0;
         for (FeedDefinition request : edit.getFeedsList()) {
             FeedDefinition change = FeedDefinitions.validateDefinition(request);
+            listedDirectories.add(change.getDirectory());
+            if (operation == Operation.REMOVE && lostDirectories.contains(change.getDirectory())) {
+                continue;
+            }
             IngestFeed feed = applyChange(operation, change, changedFeeds);
             if (changedFeeds.put(change.getDirectory(), feed) != null) {
                 throw LeaseFsException.create(INVALID_ARGUMENT, "feed %s is listed twice", change.getDirectory());
@@ -135,6 +166,7 @@ public final class IngestTable {
                 pathEditor.makeDirectory(FilePath.parse(directory), true, timeMillis);
             }
         }
+        listedDirectories.forEach(lostDirectories::remove);
         changedFeeds.forEach((directory, feed) -> replaceFeed(directory, operation == Operation.REMOVE ? null : feed));
     }
 

@@ -4,6 +4,8 @@ import io.leasefs.metadata.wire.LossCheck;
 import io.leasefs.metadata.wire.Maintenance;
 import io.leasefs.metadata.wire.ServerLossChecks;
 import io.leasefs.protocol.wire.RepairControl;
+import java.util.List;
+import java.util.TreeSet;
 
 /** The logged state of the operator's procedures, and of the detection of lost edits. An edit of another generation has no effect. */
 final class MaintenanceState {
@@ -34,11 +36,17 @@ final class MaintenanceState {
     }
 
     void resumeExpiry() {
-        maintenance = maintenance.toBuilder().clearIsExpirySuspended().build();
+        maintenance = maintenance.toBuilder()
+                .clearIsExpirySuspended()
+                .clearAreUnknownTokensSuspended()
+                .build();
     }
 
     void resumeTokens() {
-        maintenance = maintenance.toBuilder().clearAreTokensSuspended().build();
+        maintenance = maintenance.toBuilder()
+                .clearAreTokensSuspended()
+                .clearAreUnknownTokensSuspended()
+                .build();
     }
 
     /** Returns the lowest id that a lost log may have issued too, or else {@code inodeIdLimit}. */
@@ -59,11 +67,31 @@ final class MaintenanceState {
         }
     }
 
-    void setSurveyedGeneration(int generation) {
+    void setSurveyedGeneration(int generation, List<String> skippedServerNames) {
+        if (generation == idAllocator.getGeneration()) {
+            var names = new TreeSet<>(skippedServerNames);
+            names.addAll(maintenance.getSkippedServerNamesList());
+            maintenance = maintenance.toBuilder()
+                    .setSurveyedGeneration(generation)
+                    .clearSkippedServerNames()
+                    .addAllSkippedServerNames(names)
+                    .build();
+        }
+    }
+
+    void startUnknownReplicaDeletion(int generation) {
         if (generation == idAllocator.getGeneration()) {
             maintenance =
-                    maintenance.toBuilder().setSurveyedGeneration(generation).build();
+                    maintenance.toBuilder().setDeletesUnknownReplicas(true).build();
         }
+    }
+
+    /** Follows the deletion of the last lost replica. */
+    void endSalvage() {
+        maintenance = maintenance.toBuilder()
+                .clearDeletesUnknownReplicas()
+                .clearSkippedServerNames()
+                .build();
     }
 
     void setLossCheck(LossCheck check) {

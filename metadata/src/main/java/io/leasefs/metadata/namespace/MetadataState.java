@@ -85,6 +85,7 @@ public final class MetadataState {
         header.getRevokedHashPrefixesList().forEach(tokens::addRevokedHashPrefix);
         header.getFeedsList().forEach(feeds::putFeed);
         ingestTable = new IngestTable(namespace, header.getIngestFeedsList());
+        ingestTable.addLostFeeds(header.getLostFeedDirectoriesList());
         feedEditor = new FeedEditor(feeds, namespace, fileEditor, idAllocator, sessions, tokens);
         listeners.add(feedEditor);
         unfencedChunks = new UnfencedChunkCollector(namespace, openFiles);
@@ -139,10 +140,11 @@ public final class MetadataState {
                 createMaintenanceAfterLoss().setNeedsGeneration(true).build());
     }
 
-    /** The lost edits may have kept a file from expiring, or revoked a token. */
+    /** The lost edits may have kept a file from expiring, or have revoked or created a token. */
     private Maintenance.Builder createMaintenanceAfterLoss() {
         return Maintenance.newBuilder()
                 .setIsExpirySuspended(true)
+                .setAreUnknownTokensSuspended(getLogFormatVersion() >= LogFormat.VERSION_9)
                 .setAreTokensSuspended(!tokens.listTokens("").isEmpty());
     }
 
@@ -160,6 +162,7 @@ public final class MetadataState {
                 .addAllRevokedHashPrefixes(tokens.getRevokedHashPrefixes())
                 .addAllFeeds(feeds.getFeeds())
                 .addAllIngestFeeds(ingestTable.getFeeds())
+                .addAllLostFeedDirectories(ingestTable.getLostDirectories())
                 .mergeFrom(growingFiles.encodeFields())
                 .setChangeClockMillis(namespace.getChangeClockMillis())
                 .setSigningSalt(tokens.getSigningSalt())
@@ -410,7 +413,16 @@ public final class MetadataState {
             case RESERVE_SALVAGE_CHUNKS -> salvageEditor.reserveChunks(edit.getReserveSalvageChunks());
             case ACCEPT_SALVAGE_LOSS -> salvageEditor.acceptLoss(edit.getAcceptSalvageLoss());
             case FINISH_SALVAGE -> salvageEditor.finishSalvage(edit.getFinishSalvage(), timeMillis);
-            case SET_SURVEYED_GENERATION -> maintenance.setSurveyedGeneration(edit.getSetSurveyedGeneration());
+            case SET_SURVEYED_GENERATION ->
+                maintenance.setSurveyedGeneration(edit.getSetSurveyedGeneration(), edit.getSkippedServerNamesList());
+            case DELETE_UNKNOWN_REPLICAS_GENERATION ->
+                maintenance.startUnknownReplicaDeletion(edit.getDeleteUnknownReplicasGeneration());
+            case REMOVE_LOST_PARTS ->
+                namespace
+                        .getMultipartUploads()
+                        .removeParts(edit.getRemoveLostParts().getIdsList(), timeMillis);
+            case RECORD_LOST_FEEDS ->
+                ingestTable.addLostFeeds(edit.getRecordLostFeeds().getDirectoriesList());
             case CLEAR_SALVAGED_RANGES_GENERATION -> clearSalvagedRanges(edit.getClearSalvagedRangesGeneration());
             case EXPIRE_UPLOADS_BEFORE_CLOCK_MILLIS ->
                 namespace.getMultipartUploads().expireUploads(edit.getExpireUploadsBeforeClockMillis());
@@ -436,6 +448,7 @@ public final class MetadataState {
     private void clearSalvagedRanges(int generation) {
         if (generation == idAllocator.getGeneration()) {
             salvagedRanges.clearRanges();
+            maintenance.endSalvage();
         }
     }
 

@@ -20,6 +20,7 @@ import io.leasefs.protocol.wire.ObjectAttributes;
 import io.leasefs.protocol.wire.PartPage;
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import java.util.Comparator;
+import java.util.List;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -172,11 +173,24 @@ public final class MultipartUploads {
     void putPart(DirectoryInode upload, int partNumber, FileInode part, long timeMillis) {
         String name = formatPartName(partNumber);
         if (namespace.findChild(upload, name) instanceof FileInode previousPart) {
-            namespace.removeChild(previousPart, timeMillis);
-            namespace.removeFile(previousPart);
+            removePart(previousPart, timeMillis);
         }
         namespace.addChild(upload.id(), name, part.id(), timeMillis);
         namespace.putFile(part.withLink(upload.id(), name));
+    }
+
+    void removeParts(List<Long> fileIds, long timeMillis) {
+        for (long fileId : fileIds) {
+            FileInode part = namespace.findFile(fileId);
+            if (part != null && findUpload(part.parentId()) != null) {
+                removePart(part, timeMillis);
+            }
+        }
+    }
+
+    private void removePart(FileInode part, long timeMillis) {
+        namespace.removeChild(part, timeMillis);
+        namespace.removeFile(part);
     }
 
     void removeUpload(long uploadId) {

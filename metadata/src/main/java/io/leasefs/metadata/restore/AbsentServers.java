@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 final class AbsentServers {
     private final LeaderScope scope;
     private List<String> names = List.of();
+    private List<String> reportingNames = List.of();
     private long listedNanos = -1;
 
     AbsentServers(LeaderScope scope) {
@@ -22,8 +23,24 @@ final class AbsentServers {
         if (listedNanos != scope.getNanos()) {
             listedNanos = scope.getNanos();
             names = listNames(_ -> true, server -> server.getUsage().getFailedDisksCount() > 0);
+            reportingNames = scope.directory().getServers().stream()
+                    .filter(server ->
+                            server.isResponsive() && !server.getStream().isCaughtUp(scope.term()))
+                    .map(server -> server.getHello().getName())
+                    .toList();
         }
         return names;
+    }
+
+    /** Omits the servers that an operator has skipped, unless their reports are arriving. */
+    List<String> listAwaitedNames() {
+        return listNames().stream()
+                .filter(name -> !isSkipped(name) || reportingNames.contains(name))
+                .toList();
+    }
+
+    boolean isSkipped(String name) {
+        return scope.state().getMaintenance().getSkippedServerNamesList().contains(name);
     }
 
     /** Omits the servers and offline disks that are declared dead. An offline journal counts until its own server gives it up. */

@@ -11,16 +11,19 @@ import io.leasefs.metadata.recovery.StuckFiles;
 import io.leasefs.metadata.replica.ChunkScan;
 import io.leasefs.metadata.report.ChunkHolders;
 import io.leasefs.metadata.report.LeaderScope;
+import io.leasefs.metadata.report.ReportStream;
 import io.leasefs.metadata.wire.AcceptSalvageLoss;
 import io.leasefs.metadata.wire.CreateSalvagedFile;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.LeaseRange;
 import io.leasefs.metadata.wire.SalvageRecord;
 import io.leasefs.protocol.ChunkVersion;
+import io.leasefs.protocol.ClusterVersions;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.AddChunk;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.SealedChunk;
 import io.leasefs.protocol.wire.StuckRecovery;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +32,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,10 +107,9 @@ final class FileSalvage {
         FileInode target = findTarget();
         scans.updateScans(getScanStartOffset(target));
         if (!mayCopy) {
-            setWait(
-                    salvage.absentServers().listNames().isEmpty()
-                            ? SalvageWait.REPORTS
-                            : SalvageWait.forServers(salvage.absentServers().listNames()));
+            setWait(describeIncompleteView());
+        } else if (hasLostFinalization()) {
+            proposeEdit(Edit.newBuilder().setRaiseClusterVersion(ClusterVersions.VERSION_1), () -> {});
         } else if (target == null) {
             return !createNextTarget();
         } else if (copy == null) {
@@ -115,6 +118,18 @@ final class FileSalvage {
             advanceCopy(target, copy);
         }
         return false;
+    }
+
+    Stream<ReportStream> streamSilentHolders() {
+        return scans.streamUnansweredHolders(false);
+    }
+
+    /** Returns the bytes after the sealed length of the restored {@code file} that a lost log has sealed, as far as the scans show them. */
+    List<SealedChunk> listLostSealedChunks(FileInode file) {
+        SalvagePlan plan = file.getSalvage().hasSource() ? null : createPlan(file);
+        return plan == null
+                ? List.of()
+                : plan.lease().listSealedChunks(file.extents().getLength());
     }
 
     /** Returns what {@link #acceptLoss} would keep of {@code target}. */
@@ -146,6 +161,22 @@ final class FileSalvage {
             }
             callback.accept(response);
         });
+    }
+
+    private SalvageWait describeIncompleteView() {
+        List<String> awaitedNames = salvage.absentServers().listAwaitedNames();
+        if (!awaitedNames.isEmpty()) {
+            return SalvageWait.forServers(awaitedNames);
+        }
+        List<String> silentNames = salvage.absentServers().listNames();
+        return silentNames.isEmpty() ? SalvageWait.REPORTS : SalvageWait.forView(silentNames);
+    }
+
+    /** Only a finalized cluster writes packets that name their lease, and a client of release 0.3.0 cannot read them. */
+    private boolean hasLostFinalization() {
+        return scope.state().getClusterVersion() < ClusterVersions.VERSION_1
+                && scans.listSources().stream()
+                        .anyMatch(source -> source.replica().getPacketEpoch() != 0);
     }
 
     /** Returns an empty string if no further scan and no server that is not declared dead can add to {@code plan}. */
@@ -334,10 +365,14 @@ final class FileSalvage {
         return scanningNames.isEmpty() ? null : SalvageWait.forScans(scanningNames);
     }
 
-    /** A silent holder is awaited in any case, because it does not report its replica again when it resumes. */
+    /** A silent holder is awaited in any case, unless an operator has skipped it. */
     private List<String> listAwaitedServers(boolean needsAllServers) {
-        List<String> absentNames = needsAllServers ? salvage.absentServers().listNames() : List.of();
-        return absentNames.isEmpty() ? scans.listUnansweredNames(false) : absentNames;
+        List<String> absentNames = needsAllServers ? salvage.absentServers().listAwaitedNames() : List.of();
+        return absentNames.isEmpty()
+                ? scans.listUnansweredNames(false).stream()
+                        .filter(name -> !salvage.absentServers().isSkipped(name))
+                        .toList()
+                : absentNames;
     }
 
     private static @Nullable SalvageWait findUnfinishedScans(LostLease lease) {

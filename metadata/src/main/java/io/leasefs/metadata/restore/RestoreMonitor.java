@@ -73,10 +73,11 @@ public final class RestoreMonitor {
                             + " Repeat them, check `leasefs hold ls`, then run `leasefs admin resume-expiry`."));
         }
         if (scope.state().getMaintenance().getAreTokensSuspended()) {
-            status.addAlerts(createAlert(
-                    AlertKind.TOKENS_SUSPENDED,
-                    "Only the root token is accepted, because lost edits may have revoked any other.",
-                    "Check the token list and repeat any lost revocation, then run `leasefs admin token resume`."));
+            status.addAlerts(
+                    createAlert(
+                            AlertKind.TOKENS_SUSPENDED,
+                            "Only the root token is accepted, because lost edits may have revoked any other.",
+                            "Check the token list and repeat any lost revocation or creation, and any lost `leasefs feed add`, then run `leasefs admin token resume`."));
         }
     }
 

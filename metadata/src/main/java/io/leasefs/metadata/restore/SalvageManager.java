@@ -3,9 +3,12 @@ package io.leasefs.metadata.restore;
 import static io.leasefs.metadata.alert.Alerts.createAlert;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.leasefs.metadata.alert.AlertKind;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.Lease;
+import io.leasefs.metadata.namespace.LogFormat;
 import io.leasefs.metadata.recovery.StuckFiles;
 import io.leasefs.metadata.repair.CopyScheduler;
 import io.leasefs.metadata.replica.ScanScheduler;
@@ -20,6 +23,7 @@ import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.SalvageStatus;
+import io.leasefs.protocol.wire.SealedChunk;
 import io.leasefs.protocol.wire.StorageStatus;
 import io.leasefs.protocol.wire.StuckRecovery;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -29,6 +33,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +58,11 @@ public final class SalvageManager implements StuckFiles {
     private final PacedWork steps;
     private final Long2ObjectLinkedOpenHashMap<FileSalvage> salvagesByFileId = new Long2ObjectLinkedOpenHashMap<>();
     private final LongLinkedOpenHashSet queuedFileIds = new LongLinkedOpenHashSet();
+
+    /** The file ids that were finished without a skipped holder. A server that resumes does not report its replicas again. */
+    private final SetMultimap<Long, Long> deferredFileIdsByStorageId = LinkedHashMultimap.create();
+
+    private final LostParts lostParts;
     private final long startNanos;
     private int openFileCount;
     private long lastBusyNanos;
@@ -70,6 +80,7 @@ public final class SalvageManager implements StuckFiles {
         this.sweeper = sweeper;
         salvage = new SalvageScope(scope, scans, copies, new LostReplicaIndex(scope), new AbsentServers(scope));
         steps = new PacedWork(scope.loop(), this::advanceSalvages);
+        lostParts = new LostParts(scope);
         startNanos = scope.getNanos();
         lastBusyNanos = startNanos;
         lastIdleNanos = startNanos;
@@ -113,15 +124,24 @@ public final class SalvageManager implements StuckFiles {
     }
 
     public void runPeriodicWork() {
+        for (long storageId : streamResumedStorageIds().toList()) {
+            queuedFileIds.addAll(deferredFileIdsByStorageId.removeAll(storageId));
+        }
         while (!queuedFileIds.isEmpty() && salvagesByFileId.size() < openFileCount + MAX_CLOSED_FILE_COUNT) {
             getSalvage(queuedFileIds.firstLong());
         }
         steps.handleItems(Math.min(salvagesByFileId.size(), MAX_STEPS_PER_TICK));
         if (!isPending()) {
             lastIdleNanos = scope.getNanos();
+            if (lostParts.hasUnvisitedUploads()
+                    && mayCopy()
+                    && salvage.absentServers().listNames().isEmpty()) {
+                lostParts.visitUploads();
+            }
         }
-        boolean needsEdit =
-                salvage.needsSurvey() || (!scope.state().getSalvagedRanges().isEmpty() && !mayHaveLostReplicas());
+        boolean hasSalvageState = !scope.state().getSalvagedRanges().isEmpty()
+                || scope.state().getMaintenance().getDeletesUnknownReplicas();
+        boolean needsEdit = salvage.needsSurvey() || (hasSalvageState && !mayHaveLostReplicas());
         if (!needsEdit
                 || hasPendingFiles()
                 || !mayCopy()
@@ -144,8 +164,18 @@ public final class SalvageManager implements StuckFiles {
 
     /** The bytes that only the absent servers hold are salvaged when those return, into further files. */
     public void skipAbsentServers(Consumer<MetadataResponse> callback) {
-        scope.proposeEdit(
-                Edit.newBuilder().setSetSurveyedGeneration(scope.term().getGeneration()), callback);
+        Edit.Builder edit =
+                Edit.newBuilder().setSetSurveyedGeneration(scope.term().getGeneration());
+        if (scope.state().getLogFormatVersion() >= LogFormat.VERSION_9) {
+            edit.addAllSkippedServerNames(salvage.absentServers().listNames());
+        }
+        scope.proposeEdit(edit, callback);
+    }
+
+    /** Locates the bytes of {@code file} whose chunks are open in this log, and sealed in a lost one. */
+    public List<SealedChunk> listLostSealedChunks(FileInode file) {
+        FileSalvage fileSalvage = file.isSalvaging() ? salvagesByFileId.get(file.id()) : null;
+        return fileSalvage == null ? List.of() : fileSalvage.listLostSealedChunks(file);
     }
 
     @Override
@@ -217,7 +247,14 @@ public final class SalvageManager implements StuckFiles {
     }
 
     private boolean hasPendingFiles() {
-        return !salvagesByFileId.isEmpty() || !queuedFileIds.isEmpty();
+        return !salvagesByFileId.isEmpty()
+                || !queuedFileIds.isEmpty()
+                || streamResumedStorageIds().findAny().isPresent();
+    }
+
+    private Stream<Long> streamResumedStorageIds() {
+        return deferredFileIdsByStorageId.keySet().stream()
+                .filter(storageId -> scope.directory().findResponsiveStream(storageId) != null);
     }
 
     private boolean mayHaveLostReplicas() {
@@ -231,10 +268,14 @@ public final class SalvageManager implements StuckFiles {
     }
 
     private boolean advanceSalvages(int maxCount) {
+        boolean mayCopy = mayCopy();
         for (int count = Math.min(salvagesByFileId.size(), maxCount); count > 0; count--) {
             long fileId = salvagesByFileId.firstLongKey();
-            if (salvagesByFileId.getAndMoveToLast(fileId).advanceSalvage(mayCopy())) {
-                salvagesByFileId.remove(fileId);
+            if (salvagesByFileId.getAndMoveToLast(fileId).advanceSalvage(mayCopy)) {
+                salvagesByFileId
+                        .remove(fileId)
+                        .streamSilentHolders()
+                        .forEach(holder -> deferredFileIdsByStorageId.put(holder.getStorageId(), fileId));
             }
         }
         return true;

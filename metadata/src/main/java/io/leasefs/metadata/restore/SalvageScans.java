@@ -102,11 +102,15 @@ final class SalvageScans {
                 .toList();
     }
 
-    List<String> listUnansweredNames(boolean isResponsive) {
+    Stream<ReportStream> streamUnansweredHolders(boolean isResponsive) {
         return Stream.concat(
                         scansByChunkIndex.values().stream().flatMap(ChunkScan::streamUnansweredHolders),
                         streamUnclassifiedHolders())
-                .filter(holder -> holder.isResponsive() == isResponsive)
+                .filter(holder -> holder.isResponsive() == isResponsive);
+    }
+
+    List<String> listUnansweredNames(boolean isResponsive) {
+        return streamUnansweredHolders(isResponsive)
                 .map(holder -> holder.getServer().getHello().getName())
                 .distinct()
                 .toList();

@@ -41,6 +41,14 @@ record SalvageWait(Kind kind, String cause, String remedy) {
                 "Restore them. If a server is destroyed, run `leasefs admin remove-server NAME`; if a disk is, replace it. `leasefs admin salvage --skip-absent-servers` proceeds without them.");
     }
 
+    static SalvageWait forView(List<String> skippedNames) {
+        return new SalvageWait(
+                Kind.ABSENT_SERVERS,
+                "A new leader copies nothing until each chunk server has reported or is declared dead. Skipped are: "
+                        + joinNames(skippedNames) + ".",
+                "Restore them, or run `leasefs admin declare-dead`.");
+    }
+
     static SalvageWait forLoss(String loss, String path) {
         return new SalvageWait(
                 Kind.DATA_MISSING,

@@ -8,6 +8,7 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.leasefs.metadata.alert.AlertKind;
 import io.leasefs.metadata.namespace.FileInode;
+import io.leasefs.metadata.namespace.LogFormat;
 import io.leasefs.metadata.repair.PendingDeletes;
 import io.leasefs.metadata.repair.SourceRetention;
 import io.leasefs.metadata.repair.UnknownReplicaHandler;
@@ -21,11 +22,13 @@ import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.AddChunk;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.ReplicaState;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * The replicas that the log never issued. They may hold the only copy of data from a lost part of the log, so they are
@@ -63,8 +66,11 @@ public final class UnknownReplicas implements UnknownReplicaHandler {
         }
     }
 
-    /** Schedules the deletion of the currently reported unknown replicas that are {@linkplain #isObsolete obsolete}. */
-    public void scheduleDeletion() throws LeaseFsException {
+    /**
+     * Schedules the deletion of the unknown replicas that are {@linkplain #isObsolete obsolete}. From log version 9 on the order is
+     * logged, and holds for every leader until no lost replica remains.
+     */
+    public void scheduleDeletion(Consumer<MetadataResponse> callback) throws LeaseFsException {
         if (salvage.isPending()) {
             SalvageWait wait = salvage.findMainWait();
             throw LeaseFsException.create(
@@ -74,6 +80,12 @@ public final class UnknownReplicas implements UnknownReplicaHandler {
                     wait.remedy());
         }
         deletableChunkIds.addAll(countsByChunk.keySet());
+        int generation = scope.term().getGeneration();
+        if (generation > 0 && scope.state().getLogFormatVersion() >= LogFormat.VERSION_9) {
+            scope.proposeEdit(Edit.newBuilder().setDeleteUnknownReplicasGeneration(generation), callback);
+        } else {
+            callback.accept(MetadataResponse.getDefaultInstance());
+        }
     }
 
     @Override
@@ -91,7 +103,9 @@ public final class UnknownReplicas implements UnknownReplicaHandler {
         } else if (file != null && file.findOpenChunk(chunkId.chunkIndex()) != null) {
             fenceOtherPipelines(chunkId, file);
         }
-        if (deletableChunkIds.contains(chunkId) && !salvage.isPending()) {
+        boolean isDeletable = deletableChunkIds.contains(chunkId)
+                || scope.state().getMaintenance().getDeletesUnknownReplicas();
+        if (isDeletable && !salvage.isPending()) {
             removeReplicas(chunkId, replicas);
         }
     }
@@ -137,12 +151,13 @@ public final class UnknownReplicas implements UnknownReplicaHandler {
         }
     }
 
-    /** Deletes only obsolete replicas. A source of a live chunk waits for that chunk's repair. */
+    /** Deletes only obsolete replicas. A source of a live chunk waits for that chunk's repair. The salvage may have skipped a silent server. */
     private void removeReplicas(ChunkId chunkId, List<TrackedReplica> replicas) {
         List<TrackedReplica> obsoleteReplicas =
                 replicas.stream().filter(this::isObsolete).toList();
         FileInode file = scope.state().getNamespace().findFile(chunkId.fileId());
         obsoleteReplicas.stream()
+                .filter(replica -> replica.stream().isResponsive())
                 .filter(replica -> file == null || !retention.isNeededSource(file, replica))
                 .forEach(deletes::requestDelete);
         if (obsoleteReplicas.isEmpty()) {

@@ -97,7 +97,7 @@ public final class Leader implements LeaderContext {
                 expiryClock,
                 () -> storage.getLeader().getRepair().canDeleteReplicas() ? storage.measureSpace() : null);
         namespaceBudget = new NamespaceBudget(state, heapLimits.maxHeapBytes(), this::isRetriedEdit);
-        ingest = new IngestManager(loop, this, state.getIngestTable());
+        ingest = new IngestManager(loop, this, state);
         watchers = new ChangeWatchers(loop, state);
         requestHandler = new RequestHandler(
                 term,

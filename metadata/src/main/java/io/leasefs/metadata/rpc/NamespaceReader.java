@@ -188,6 +188,13 @@ final class NamespaceReader {
                     .addAllLocations(storage.getLocationReader().getLocations(file, chunkIndex))
                     .addAllPartialReplicas(storage.getLocationReader().listPartialReplicas(file, chunkIndex)));
         }
+        if (file.isSalvaging()) {
+            long startOffset = offset;
+            storage.getLeader().listLostSealedChunks(file).stream()
+                    .filter(chunk -> chunk.getEndOffset() > startOffset)
+                    .limit(maxChunkCount - list.getSealedChunksCount())
+                    .forEach(chunk -> list.addSealedChunks(chunk).setSealedLength(chunk.getEndOffset()));
+        }
         file.getOpenChunks().forEach(chunk -> list.addOpenChunks(describeOpenChunk(file, chunk)));
         return list.build();
     }

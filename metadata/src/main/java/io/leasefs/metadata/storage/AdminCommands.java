@@ -40,6 +40,8 @@ import java.util.stream.LongStream;
 
 /** The operator's decisions for the cases in which the system waits rather than guesses. */
 public final class AdminCommands {
+    private static final String HOLD_REFUSAL =
+            "It is under a legal hold. Lift that hold first, and place it again after the close.";
     private static final int MAX_PAGE_BYTES = 128 << 10;
 
     private final LeaderScope scope;
@@ -146,6 +148,13 @@ public final class AdminCommands {
 
     private void acceptDataLoss(FileInode file, long minLength, Consumer<MetadataResponse> callback)
             throws LeaseFsException {
+        if (isHeld(file)) {
+            throw LeaseFsException.create(
+                    ErrorCode.PERMISSION_DENIED,
+                    "%s cannot be closed now. %s",
+                    scope.state().getNamespace().describeInode(file),
+                    HOLD_REFUSAL);
+        }
         getOwner(file).acceptDataLoss(file, minLength, callback);
     }
 
@@ -158,11 +167,21 @@ public final class AdminCommands {
         RecoveryPage.Builder page = RecoveryPage.newBuilder();
         for (int pageBytes = 0; fileIds.hasNext() && pageBytes < MAX_PAGE_BYTES; ) {
             long fileId = fileIds.nextLong();
-            StuckRecovery recovery = getOwner(getFile(fileId)).previewDataLoss(fileId);
+            StuckRecovery recovery = previewDataLoss(getFile(fileId));
             page.addRecoveries(recovery);
             pageBytes += recovery.getSerializedSize();
         }
         return page.setHasMore(fileIds.hasNext()).build();
+    }
+
+    /** An accepted loss also discards the intact bytes after a gap, which a legal hold forbids. */
+    private StuckRecovery previewDataLoss(FileInode file) {
+        StuckRecovery preview = getOwner(file).previewDataLoss(file.id());
+        return isHeld(file) ? preview.toBuilder().setRefusal(HOLD_REFUSAL).build() : preview;
+    }
+
+    private boolean isHeld(FileInode file) {
+        return scope.state().getNamespace().getHolds().isHeld(file);
     }
 
     private StuckFiles getOwner(FileInode file) {
@@ -174,8 +193,7 @@ public final class AdminCommands {
             throw LeaseFsException.create(
                     ErrorCode.INVALID_ARGUMENT, "the view is incomplete; see `leasefs admin status`");
         }
-        unknownReplicas.scheduleDeletion();
-        callback.accept(Responses.SUCCESS);
+        unknownReplicas.scheduleDeletion(callback);
     }
 
     private FileInode getFile(long fileId) throws LeaseFsException {

@@ -42,7 +42,9 @@ import io.leasefs.protocol.wire.LogPosition;
 import io.leasefs.protocol.wire.ReplicaState;
 import io.leasefs.protocol.wire.ReportBadReplica;
 import io.leasefs.protocol.wire.ScanResult;
+import io.leasefs.protocol.wire.SealedChunk;
 import io.leasefs.protocol.wire.VerifyReplica;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Owns the storage components of one term and generation, and routes log and report events to them. */
@@ -163,6 +165,11 @@ public final class StorageLeader implements ReportListener {
 
     public DelayedDeletes getDelayedDeletes() {
         return delayedDeletes;
+    }
+
+    /** See {@link SalvageManager#listLostSealedChunks}. */
+    public List<SealedChunk> listLostSealedChunks(FileInode file) {
+        return salvage.listLostSealedChunks(file);
     }
 
     /** See {@link ClusterSpace#repairFraction}. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.FinishRecovery;
+import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.EditRequest;
 import java.io.IOException;
 import java.util.Map;
@@ -32,6 +33,22 @@ class RaisedGenerationTest {
         assertThat(driver.getFile("/open").isSalvaging()).isTrue();
         assertThat(driver.getFile("/recovering").isSalvaging()).isTrue();
         assertThat(createRecoveringFile("/new").isSalvaging()).isFalse();
+    }
+
+    @Test
+    void keepsUnpublishedFileIfItsDirectoryNameIsTaken() throws IOException {
+        driver.setFormatVersion(LogFormat.VERSION_9);
+        driver.createFile("/unpublished-1", 0);
+        long fileId = driver.applyRequest(EditRequest.newBuilder()
+                        .setCreate(CreateFile.newBuilder().setPath("/upload").setPublishOnClose(true)))
+                .getEditResult()
+                .getLease()
+                .getLease()
+                .getFileId();
+
+        driver.applyEdit(Edit.newBuilder().setRaiseGeneration(1));
+
+        assertThat(driver.getFile("/unpublished-1-2/" + fileId).id()).isEqualTo(fileId);
     }
 
     /** A restore by release 0.3.0 logged these edits. */

@@ -6,8 +6,13 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import com.google.protobuf.ByteString;
+import io.leasefs.client.FootageClient;
+import io.leasefs.client.read.AsyncReader;
 import io.leasefs.protocol.CaptureRuns;
 import io.leasefs.protocol.CaptureTime;
+import io.leasefs.protocol.error.UnauthenticatedException;
+import io.leasefs.protocol.security.Permission;
+import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.FileHealth;
@@ -15,6 +20,9 @@ import io.leasefs.protocol.wire.ListDirectory;
 import io.leasefs.protocol.wire.ListFootage;
 import io.leasefs.protocol.wire.MetadataRequest;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,6 +48,31 @@ class PendingSalvageTest extends RestoreFixture {
         assertThat(listFootageRanges().asRanges()).containsExactly(Range.closedOpen(0L, (long) writtenBytes.length));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void servesProvenBytesOfChunkThatWasSealedAfterBackup(boolean isFootageReader) throws IOException {
+        ByteString backup = recordUntilBackup(1000);
+        byte[] expectedBytes = writtenBytes;
+        flushFrame(1000);
+        closeAndBackUp();
+        startRestore(backup);
+        runForSeconds(5);
+
+        AsyncReader reader = cluster.waitForResult(
+                isFootageReader
+                        ? new FootageClient(client.getAsyncClient())
+                                .openReader(cluster.getFile(PATH).id())
+                        : client.getAsyncClient().openPrefix(PATH));
+        var bytes = new byte[expectedBytes.length];
+        cluster.waitForResult(reader.read(0, ByteBuffer.wrap(bytes)));
+
+        assertThat(bytes).isEqualTo(expectedBytes);
+        assertThat(reader.isLengthLowerBound()).isTrue();
+        assertThat(cluster.waitForResult(reader.readCaptureMarks(0, bytes.length)))
+                .isNotEmpty();
+        assertThat(cluster.isFileClosed(PATH)).isFalse();
+    }
+
     @Test
     void countsReplicasThatWereSealedAfterBackup() throws IOException {
         ByteString backup = recordUntilBackup(1000);
@@ -54,6 +87,51 @@ class PendingSalvageTest extends RestoreFixture {
                 .isEqualTo(FileHealth.newBuilder().setChunkCount(1).build());
         assertThat(getStatus().getStorage().getUnderReplicatedChunkCount()).isZero();
         assertThat(getStatus().getStorage().getSingleReplicaChunkCount()).isZero();
+    }
+
+    @Test
+    void reportsFlushedBytesWithoutReplicaAsMissingOnceAbsentServersAreSkipped() throws IOException {
+        ByteString backup = recordUntilBackup(1000);
+        closeAndBackUp();
+        cluster.waitForResult(writerClient.getAsyncClient().deletePathPermanently(PATH, false));
+        runForSeconds(10);
+        startRestore(backup);
+
+        skipAbsentServers();
+        runForSeconds(10);
+
+        assertThat(getHealth().getMissingChunkCount()).isOne();
+        assertThat(getStatus().getAlertsList())
+                .anyMatch(alert -> alert.getKind().equals("recovery_data_missing"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void tokenFromAfterBackupIsSuspendedUntilTokensAreResumed(boolean hasBackupToken) throws IOException {
+        startCluster(1, OPTIONS);
+        if (hasBackupToken) {
+            createToken("earlier");
+        }
+        ByteString backup = cluster.takeBackup();
+        Token token = createToken("later");
+
+        startRestore(backup);
+        assertThat(getRefusal(token)).contains(UnauthenticatedException.SUSPENSION_MESSAGE);
+
+        runAdminCommand(AdminRequest.newBuilder().setResumeTokens(Empty.getDefaultInstance()));
+        assertThat(getRefusal(token)).isEqualTo("the token is unknown or revoked");
+    }
+
+    private Token createToken(String name) throws IOException {
+        return cluster.waitForResult(
+                writerClient.getAsyncClient().createToken(name, Set.of(Permission.READ), List.of("/")));
+    }
+
+    private String getRefusal(Token token) throws IOException {
+        return cluster.waitForResult(new DirectConnection(cluster, cluster.waitForLeader())
+                        .sendRequest(token, MetadataRequest.newBuilder().setStatPath("/")))
+                .getFailure()
+                .getMessage();
     }
 
     private ByteString recordUntilBackup(int byteCount) throws IOException {

@@ -8,7 +8,10 @@ import com.google.protobuf.ByteString;
 import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.protocol.CaptureTime;
+import io.leasefs.protocol.ClusterVersions;
 import io.leasefs.protocol.Packets;
+import io.leasefs.protocol.wire.AdminRequest;
+import io.leasefs.protocol.wire.Empty;
 import io.leasefs.testkit.Scheduler;
 import io.leasefs.testkit.SimulatedDisk;
 import io.leasefs.testkit.SimulatedNode;
@@ -129,6 +132,21 @@ class SalvagePacketVersionTest extends RestoreFixture {
             assertThat(client.readFile(path)).isEqualTo(writtenBytes);
             assertThat(readCaptureTimes(cluster.getFile(path).id())).isEqualTo(expectedTimes);
         }
+    }
+
+    @Test
+    void repeatsLostFinalizationBeforeItSalvagesPacketsOfVersion2() throws IOException {
+        startUnfinalizedCluster();
+        client = writerClient;
+        writerClient.writeFile("/earlier", new byte[1]);
+        ByteString backup = cluster.takeBackup();
+        runAdminCommand(AdminRequest.newBuilder().setFinalizeUpgrade(Empty.getDefaultInstance()));
+        runForSeconds(3);
+        writerClient.writeFile(PATH, new byte[1]);
+
+        restoreBackup(backup);
+
+        assertThat(cluster.getCommittedState().getClusterVersion()).isEqualTo(ClusterVersions.VERSION_1);
     }
 
     private void startUnfinalizedCluster() {
