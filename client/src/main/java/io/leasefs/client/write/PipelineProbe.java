@@ -13,6 +13,12 @@ final class PipelineProbe {
 
     private long roundTripNanos;
 
+    /** When the probe was last repeated, or {@code Long.MIN_VALUE}. */
+    private long repetitionNanos = Long.MIN_VALUE;
+
+    /** Whether answers to a repetition of the previous probe may have been in transit when this one started. */
+    private boolean mayGetEarlierAnswers;
+
     /** The longest recent sync that a member has reported since the head's last answer. */
     private long syncNanos;
 
@@ -21,7 +27,11 @@ final class PipelineProbe {
         if (sendNanos >= minSendNanos) {
             return false;
         }
-        if (!isPending()) {
+        if (isPending()) {
+            repetitionNanos = nowNanos;
+        } else {
+            mayGetEarlierAnswers = repetitionNanos > nowNanos - roundTripNanos;
+            repetitionNanos = Long.MIN_VALUE;
             answerCount = 0;
             roundTripStartNanos = nowNanos + transferNanos;
             deadlineNanos = roundTripStartNanos + timeoutNanos;
@@ -63,9 +73,9 @@ final class PipelineProbe {
         return roundTripStartNanos;
     }
 
-    /** Follows the last answer. */
+    /** Follows the last answer. Answers do not name their probe, so a time that an earlier one may have shortened lowers nothing. */
     void recordRoundTrip(long nowNanos) {
-        roundTripNanos = nowNanos - roundTripStartNanos;
+        roundTripNanos = Math.max(nowNanos - roundTripStartNanos, mayGetEarlierAnswers ? roundTripNanos : 0);
     }
 
     /** Returns the time that the last complete probe took, or 0. */

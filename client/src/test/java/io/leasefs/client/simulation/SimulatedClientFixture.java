@@ -31,7 +31,11 @@ public abstract class SimulatedClientFixture {
     }
 
     public SimulatedClientFixture(ClusterOptions options) {
-        cluster = SimulatedCluster.startCluster(1, options);
+        this(options, 1);
+    }
+
+    public SimulatedClientFixture(ClusterOptions options, long seed) {
+        cluster = SimulatedCluster.startCluster(seed, options);
         writerClient = cluster.createClient();
         readerClient = cluster.createClient();
     }
