@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 final class MetadataRefillTest {
     private static final SeededContent CONTENT = new SeededContent(1);
-    private static final int IMAGE_VERSION = 9;
+    private static final int IMAGE_VERSION = 10;
     private static final int OLDEST_IMAGE_VERSION = 4;
     private static final int IMAGE_VERSION_POSITION = 11;
 
