@@ -27,6 +27,9 @@ public final class SpaceBudget {
     /** Files that roll over together expire together, so space returns in hourly bursts. */
     private static final Duration INGEST_PERIOD = Duration.ofHours(2);
 
+    /** An operator needs this long to make space, so copies of last replicas leave what the feeds write meanwhile. */
+    private static final Duration REACTION_PERIOD = Duration.ofMinutes(10);
+
     /** Bounds the headroom of a cluster whose retention is not much longer than {@link #INGEST_PERIOD}. */
     private static final double MAX_INGEST_FRACTION = 0.05;
 
@@ -49,6 +52,7 @@ public final class SpaceBudget {
     private long measurementNanos;
     private double ingestBytesPerSecond;
     private double ingestFraction;
+    private double reactionFraction;
     private double usableBytes;
 
     SpaceBudget(LeaderScope scope) {
@@ -89,9 +93,11 @@ public final class SpaceBudget {
                 .toList();
         double capacityBytes = 1;
         double bytesPerSecond = 0;
+        double feedBytesPerSecond = 0;
         for (ServerState server : servers) {
             capacityBytes += (double) server.getUsage().getCapacityBytes();
             bytesPerSecond += (double) server.getUsage().getWriteBytesPerSecond() * server.getWorkingDiskCount();
+            feedBytesPerSecond += (double) server.getUsage().getFeedLoad().getBytesPerSecond();
         }
         ingestBytesPerSecond = Math.max(
                 bytesPerSecond,
@@ -99,6 +105,7 @@ public final class SpaceBudget {
         measurementNanos = nowNanos;
         ingestFraction =
                 Math.min(MAX_INGEST_FRACTION, ingestBytesPerSecond * INGEST_PERIOD.toSeconds() / capacityBytes);
+        reactionFraction = feedBytesPerSecond * REACTION_PERIOD.toSeconds() / capacityBytes;
         usableBytes = computeUsableBytes(servers, this::getAvailableBytes);
         for (CopyPriority priority : CopyPriority.values()) {
             headroomBytesByPriority.put(
@@ -147,7 +154,7 @@ public final class SpaceBudget {
                 Math.max(Math.min(minBytes, capacityBytes * MAX_HEADROOM_FRACTION), capacityBytes * ingestFraction);
         return switch (priority) {
             case RECOVERY -> 0;
-            case URGENT -> headroomBytes / 2;
+            case URGENT -> Math.clamp(capacityBytes * reactionFraction, headroomBytes / 2, headroomBytes);
             case LAST_REACHABLE, SALVAGE, REPAIR -> headroomBytes;
             case BACKGROUND -> Math.max(2 * minBytes, headroomBytes);
         };

@@ -59,6 +59,27 @@ class UsableSpaceTest extends ScenarioFixture {
     }
 
     @Test
+    void copiesOfLastReplicasLeaveFastFeedsTheWholeHeadroom() throws IOException {
+        startCluster(OPTIONS.withZoneCount(2));
+        writeFile("/archive", 100 * CHUNK_BYTES);
+        limitFreeChunks(cluster.getChunkServers(), 16);
+        Recording recording = startRecording(100);
+        cluster.getChunkServers().stream().filter(server -> server.getZone().equals("zone-2")).forEach(SimulatedNode::crashProcess);
+
+        // Six chunks exceed half of the headroom.
+        for (int second = 0; second < 60; second++) {
+            recording.flushBytes(CHUNK_BYTES / 10);
+            runForSeconds(1);
+            if (second == 3) {
+                runAdminCommand(AdminRequest.newBuilder().setDeclareSilentServersDead(Empty.getDefaultInstance()));
+            }
+        }
+
+        assertThat(getLeaderStatus().getStorage().getIssuedCopyCount()).isPositive();
+        assertThat(listAlertKinds()).contains("last_replicas_wait_for_space");
+    }
+
+    @Test
     void refusesToTakeAwayOneOfThreeServersWithSpace() throws IOException {
         startCluster(OPTIONS);
         writeFile("/archive", 60 * CHUNK_BYTES);
