@@ -467,10 +467,30 @@ public final class AsyncClient {
 
     public CompletableFuture<Token> createToken(String name, Set<Permission> permissions, List<String> pathPrefixes) {
         Token token = Token.generateToken();
-        return runAdminCommand(AdminRequest.newBuilder()
-                        .setCreateToken(Permission.createRecord(name, token.computeHash(), permissions, pathPrefixes))
-                        .build())
+        TokenRecord record = Permission.createRecord(name, token.computeHash(), permissions, pathPrefixes);
+        return runAdminCommand(AdminRequest.newBuilder().setCreateToken(record).build())
+                .thenCompose(ignored ->
+                        record.getCanIngest() ? checkIngestToken(record) : CompletableFuture.completedFuture(null))
                 .thenApply(ignored -> token);
+    }
+
+    /** A leader of release 0.3.0 stores the token without that permission. */
+    private CompletableFuture<Void> checkIngestToken(TokenRecord record) {
+        return listTokens()
+                .thenCompose(tokens -> tokens.stream()
+                                .anyMatch(stored ->
+                                        stored.getSecretHash().equals(record.getSecretHash()) && !stored.getCanIngest())
+                        ? revokeToken(record.getName())
+                                .thenCompose(
+                                        ignored -> CompletableFuture.failedFuture(
+                                                LeaseFsException.create(
+                                                        ErrorCode.INVALID_ARGUMENT,
+                                                        "the leader does not know the ingest permission; upgrade the metadata servers first")))
+                        : CompletableFuture.completedFuture(null));
+    }
+
+    String getClusterId() {
+        return config.clusterId();
     }
 
     public CompletableFuture<List<TokenRecord>> listTokens() {

@@ -1,11 +1,15 @@
 package io.leasefs.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
+import com.google.common.hash.Hashing;
+import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ChangeCursor;
 import io.leasefs.protocol.wire.ChangeEvent;
 import io.leasefs.protocol.wire.ChangePage;
+import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.ListChanges;
 import io.leasefs.protocol.wire.MetadataRequest;
 import java.io.IOException;
@@ -22,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * an event. One call may be pending at a time.
  */
 public final class ChangeFeed {
-    private static final Pattern CURSOR = Pattern.compile("([0-9]{1,9})-([0-9]{1,18})");
+    /** The generation, the sequence number and a hash of the cluster's id, which the cursors of release 0.4.0 lack. */
+    private static final Pattern CURSOR = Pattern.compile("([0-9]{1,9})-([0-9]{1,18})(?:-([0-9a-f]{8}))?");
 
     /** An event, with the cursor from which a later feed continues after it. */
     public record Change(String cursor, ChangeEvent event) {
@@ -44,6 +49,8 @@ public final class ChangeFeed {
 
     private final AsyncClient client;
     private final String path;
+    private final String clusterHash;
+    private final boolean isCursorForeign;
     private volatile @Nullable ChangeCursor cursor;
     private volatile boolean isFirstRead = true;
 
@@ -56,7 +63,10 @@ public final class ChangeFeed {
         this.client = client;
         this.path = path;
         Matcher fields = CURSOR.matcher(cursor);
-        checkArgument(fields.matches() || cursor.isEmpty(), "a cursor has the form 0-123, as in an event");
+        checkArgument(fields.matches() || cursor.isEmpty(), "a cursor has the form 0-123-89abcdef, as in an event");
+        clusterHash = Hashing.crc32c().hashString(client.getClusterId(), UTF_8).toString();
+        isCursorForeign =
+                !cursor.isEmpty() && fields.group(3) != null && !fields.group(3).equals(clusterHash);
         this.cursor = cursor.isEmpty()
                 ? null
                 : ChangeCursor.newBuilder()
@@ -80,6 +90,11 @@ public final class ChangeFeed {
      * the cursor are no longer known. After any other failure the call may be repeated.
      */
     public CompletableFuture<List<Change>> readChanges() {
+        if (isCursorForeign) {
+            return CompletableFuture.failedFuture(LeaseFsException.create(
+                    ErrorCode.PRECONDITION_FAILED,
+                    "the cursor is not of this cluster; watch without a cursor, and then list the files"));
+        }
         ListChanges.Builder request = ListChanges.newBuilder().setSkipsWait(isFirstRead);
         isFirstRead = false;
         ChangeCursor position = cursor;
@@ -106,7 +121,7 @@ public final class ChangeFeed {
         return BlockingCalls.waitForResult(readChanges());
     }
 
-    private static String formatCursor(int generation, long sequenceNumber) {
-        return generation + "-" + sequenceNumber;
+    private String formatCursor(int generation, long sequenceNumber) {
+        return generation + "-" + sequenceNumber + "-" + clusterHash;
     }
 }

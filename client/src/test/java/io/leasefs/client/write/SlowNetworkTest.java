@@ -13,7 +13,8 @@ class SlowNetworkTest {
     @Test
     void spendsNoReserveWhenTheWholeNetworkBecomesSlow() throws IOException {
         for (long seed = 1; seed <= 20; seed++) {
-            var fixture = new SimulatedClientFixture(ClusterOptions.DEFAULT.withServerCounts(3, 60).withLayout(1, 10), seed) {};
+            var fixture = new SimulatedClientFixture(
+                    ClusterOptions.DEFAULT.withServerCounts(3, 60).withLayout(1, 10), seed) {};
             AsyncWriter writer = fixture.startRecording(fixture.writerClient, SimulatedClientFixture.PATH);
             fixture.cluster.getNetwork().setLatency(Duration.ofMillis(20), Duration.ofMillis(25));
 
@@ -21,7 +22,9 @@ class SlowNetworkTest {
                 fixture.flushNext(writer, 100);
             }
 
-            assertThat(fixture.readerClient.getStatus(SimulatedClientFixture.PATH).chunkCount())
+            assertThat(fixture.readerClient
+                            .getStatus(SimulatedClientFixture.PATH)
+                            .chunkCount())
                     .as("chunks with seed %d", seed)
                     .isEqualTo(3);
         }

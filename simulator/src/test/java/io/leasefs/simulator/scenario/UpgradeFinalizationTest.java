@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.protocol.ClusterVersions;
 import io.leasefs.protocol.Packets;
+import io.leasefs.protocol.security.Permission;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.Alert;
 import io.leasefs.protocol.wire.Empty;
@@ -22,6 +23,7 @@ import io.leasefs.testkit.servers.SimulatedChunkServer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -110,6 +112,25 @@ class UpgradeFinalizationTest extends ScenarioFixture {
         connection.close();
         runForSeconds(1);
         finalizeUpgrade();
+    }
+
+    @Test
+    void revokesTokenWhosePermissionAnEarlierLeaderHasDropped() throws IOException {
+        network.rewriteMessages(delivery -> {
+            if (!(delivery.message() instanceof MetadataRequest request)
+                    || !request.getAdmin().hasCreateToken()) {
+                return List.of(delivery);
+            }
+            MetadataRequest.Builder knownFields = request.toBuilder();
+            knownFields.getAdminBuilder().getCreateTokenBuilder().clearCanIngest();
+            return List.of(new MessageRewriter.Delivery(knownFields.build(), delivery.payload()));
+        });
+
+        assertThatThrownBy(() -> cluster.waitForResult(
+                        client.getAsyncClient().createToken("ingest", Set.of(Permission.INGEST), List.of("/"))))
+                .hasMessageContaining("upgrade the metadata servers");
+
+        assertThat(cluster.waitForResult(client.getAsyncClient().listTokens())).isEmpty();
     }
 
     @Test

@@ -64,7 +64,9 @@ class UsableSpaceTest extends ScenarioFixture {
         writeFile("/archive", 100 * CHUNK_BYTES);
         limitFreeChunks(cluster.getChunkServers(), 16);
         Recording recording = startRecording(100);
-        cluster.getChunkServers().stream().filter(server -> server.getZone().equals("zone-2")).forEach(SimulatedNode::crashProcess);
+        cluster.getChunkServers().stream()
+                .filter(server -> server.getZone().equals("zone-2"))
+                .forEach(SimulatedNode::crashProcess);
 
         // Six chunks exceed half of the headroom.
         for (int second = 0; second < 60; second++) {
