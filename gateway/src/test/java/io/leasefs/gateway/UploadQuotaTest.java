@@ -1,11 +1,14 @@
 package io.leasefs.gateway;
 
+import static io.leasefs.gateway.GatewayClient.getHeader;
+import static io.leasefs.gateway.TusRequests.getOffset;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.client.QuotaClient;
 import io.leasefs.protocol.wire.Alert;
 import io.leasefs.protocol.wire.Quota;
 import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -56,6 +59,24 @@ class UploadQuotaTest extends S3TestCase {
         assertThat(listQuotaAlerts()).anyMatch(message -> message.contains(bucket));
         assertOutcome("ok", "DELETE", upload, "");
         assertThat(listQuotaAlerts()).noneMatch(message -> message.contains(bucket));
+    }
+
+    @Test
+    void uploadOfNamedFeedResumesAtAnotherGateway() throws Exception {
+        setQuota(1);
+        var tus = new TusRequests(gateway, bucket + "/camera");
+        String location = getHeader(
+                gateway.sendRequest(tus.createTusRequest(
+                                address, tus.getCreationTarget() + "?feed=" + bucket, "Upload-Length: 2000")
+                        .POST(BodyPublishers.noBody())),
+                "Location");
+        assertThat(getOffset(tus.sendPatch(address, location, 0, new byte[1000], "")))
+                .isEqualTo(1000);
+
+        assertThat(getOffset(tus.sendPatch(gateway.secondAddress, location, 1000, new byte[1000], "")))
+                .isEqualTo(2000);
+
+        assertThat(gateway.readFile(bucket + "/camera")).hasSize(2000);
     }
 
     private String startUpload(String key) throws Exception {

@@ -104,7 +104,8 @@ public final class FileEditor {
                 SealedExtents.EMPTY,
                 lease,
                 request.getResumable()
-                        ? UploadEditor.createRecord(request, sessions.getOwnerTokenHash(sessionId))
+                        ? UploadEditor.createRecord(
+                                request, sessions.getOwnerTokenHash(sessionId), namespace.getLogFormatVersion())
                         : null);
         if (request.getPublishOnClose()) {
             namespace.putFile(file);

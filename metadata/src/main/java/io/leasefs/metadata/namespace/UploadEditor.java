@@ -43,8 +43,10 @@ final class UploadEditor {
         this.sessions = sessions;
     }
 
-    static UploadRecord createRecord(CreateFile request, ByteString ownerTokenHash) {
-        UploadRecord.Builder record = UploadRecord.newBuilder().setOwnerTokenHash(ownerTokenHash);
+    static UploadRecord createRecord(CreateFile request, ByteString ownerTokenHash, int logFormatVersion) {
+        UploadRecord.Builder record = UploadRecord.newBuilder()
+                .setOwnerTokenHash(ownerTokenHash)
+                .setIsInNamedFeed(request.getIsInNamedFeed() && logFormatVersion >= LogFormat.VERSION_9);
         if (request.hasUploadLength()) {
             record.setUploadLength(request.getUploadLength());
         }
@@ -91,6 +93,7 @@ final class UploadEditor {
                     .setCreateParents(true)
                     .setPublishOnClose(true)
                     .setKeepIncomplete(true)
+                    .setIsInNamedFeed(requireNonNull(file.upload()).getIsInNamedFeed())
                     .build();
         }
         return fileEditor.grantLease(file, new Lease(sessionId, ImmutableList.of(), publication), timeMillis, edit);
