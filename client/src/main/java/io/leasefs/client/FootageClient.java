@@ -12,6 +12,7 @@ import io.leasefs.protocol.wire.FootageLimit;
 import io.leasefs.protocol.wire.FootagePage;
 import io.leasefs.protocol.wire.ListFootage;
 import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.ReadDelegation;
 import io.leasefs.protocol.wire.RedeemReadLink;
 import io.leasefs.protocol.wire.RedeemedAccess;
@@ -32,14 +33,31 @@ public final class FootageClient {
     /** The leader examines about two million inodes in this many pages. */
     private static final int MAX_PAGE_COUNT = 256;
 
+    /** The heap of a listed file, with its runs, reader and header. */
+    private static final int FILE_HEAP_BYTES = 2048;
+
     private final AsyncClient client;
+    private final MemoryBudget budget;
 
     public FootageClient(LeaseFsClient client) {
         this(client.getAsyncClient());
     }
 
     public FootageClient(AsyncClient client) {
+        this(client, MemoryBudget.UNLIMITED);
+    }
+
+    private FootageClient(AsyncClient client, MemoryBudget budget) {
         this.client = client;
+        this.budget = budget;
+    }
+
+    public FootageClient withMemoryBudget(MemoryBudget newBudget) {
+        return new FootageClient(client, newBudget);
+    }
+
+    public MemoryBudget getMemoryBudget() {
+        return budget;
     }
 
     public static <T> T waitForResult(CompletableFuture<T> future) throws IOException {
@@ -82,6 +100,7 @@ public final class FootageClient {
             FootagePage page = waitForResult(client.getMetadata()
                             .callLeader(MetadataRequest.newBuilder().setListFootage(request)))
                     .getFootagePage();
+            budget.reserveBytes((long) FILE_HEAP_BYTES * page.getFilesCount() + 8L * page.getSerializedSize());
             files.addAll(page.getFilesList());
             request.clearStartAfterNames().addAllStartAfterNames(page.getNextStartAfterNamesList());
         } while (request.getStartAfterNamesCount() > 0);
@@ -106,13 +125,17 @@ public final class FootageClient {
 
     /** Like {@link LeaseFsClient#redeemReadLink}. The caller must enforce the result's limit. */
     public RedeemedAccess redeemReadLink(String link, FilePath path, ByteString gatewaySecret) throws IOException {
+        return waitForResult(redeemReadLinkAsync(link, path, gatewaySecret));
+    }
+
+    public CompletableFuture<RedeemedAccess> redeemReadLinkAsync(String link, FilePath path, ByteString gatewaySecret) {
         RedeemReadLink.Builder request = RedeemReadLink.newBuilder()
                 .setLink(link)
                 .setGatewaySecret(gatewaySecret)
                 .setPath(path.toString());
-        return waitForResult(client.getMetadata()
-                        .callLeader(MetadataRequest.newBuilder().setRedeemReadLink(request)))
-                .getRedeemedAccess();
+        return client.getMetadata()
+                .callLeader(MetadataRequest.newBuilder().setRedeemReadLink(request))
+                .thenApply(MetadataResponse::getRedeemedAccess);
     }
 
     /** Returns a reader that knows the file's visible length. It waits for the proof of an open file's length, or fails. A file in salvage has its proven length. */

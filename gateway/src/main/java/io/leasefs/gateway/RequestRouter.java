@@ -167,7 +167,7 @@ final class RequestRouter implements HttpServer.RequestHandler {
     private void sendPath(HttpExchange exchange, LeaseFsClient client, String path, TimeRange limit)
             throws IOException {
         if (exchange.hasParameter(PlayerPage.PARAMETER)) {
-            PlayerPage.sendFile(exchange, client, path);
+            PlayerPage.sendFile(exchange, client, path, limit);
         } else if (!playback.tryAnswerRequest(exchange, client, path, limit)) {
             downloads.sendPath(exchange, client, path);
         }

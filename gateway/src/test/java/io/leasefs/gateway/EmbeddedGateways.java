@@ -40,7 +40,7 @@ public final class EmbeddedGateways extends GatewayClient implements AutoCloseab
         return overrideSettings(settings, ServerClocks.SYSTEM);
     }
 
-    AutoCloseable overrideSettings(String settings, ServerClocks clocks) throws IOException {
+    public AutoCloseable overrideSettings(String settings, ServerClocks clocks) throws IOException {
         restartGateway(settings, clocks);
         return () -> restartGateway("", ServerClocks.SYSTEM);
     }

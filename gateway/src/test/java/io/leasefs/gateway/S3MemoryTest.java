@@ -4,12 +4,17 @@ import static io.leasefs.testkit.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.client.ObjectClient;
+import io.leasefs.client.recording.RecordingWriter;
 import io.leasefs.protocol.wire.ObjectEdit;
+import io.leasefs.testkit.Clips;
 import java.io.IOException;
 import java.net.http.HttpRequest;
+import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -60,6 +65,45 @@ class S3MemoryTest extends S3TestCase {
                 return false;
             }
         });
+    }
+
+    @Test
+    void refusesLongPlaylistWhileOtherRequestsHoldTheMemory() throws Exception {
+        byte[] bytes = Clips.runFfmpeg(
+                "-f lavfi -i testsrc2=s=32x32:r=1 -t 3600 -c:v libx264 -preset ultrafast -g 1 -f mpegts -");
+        String path = bucket + "/hour.ts";
+        var now = new AtomicReference<>(Instant.parse("2026-03-01T12:00:00Z"));
+        var writer = new RecordingWriter(gateway.client.createFile(path), _ -> {}, now::get);
+        int startOffset = 0;
+        for (int endOffset : Clips.findVideoFrames(bytes)) {
+            writer.write(ByteBuffer.wrap(bytes, startOffset, endOffset - startOffset));
+            now.set(now.get().plusSeconds(1));
+            startOffset = endOffset;
+        }
+        writer.closeAtEnd();
+        String target = path + "?playlist&from=2026-03-01T12:00:00Z&to=2026-03-01T";
+        List<RawConnection> connections = new ArrayList<>();
+        try {
+            while (connections.size() < Runtime.getRuntime().maxMemory() / BODY_BYTES / 4) {
+                connections.add(gateway.openConnection());
+                sendIncompleteBody(connections.getLast(), BODY_BYTES - 1);
+            }
+            waitUntil("the playlist of an hour is refused", () -> {
+                connections.add(gateway.openConnection());
+                sendIncompleteBody(connections.getLast(), BODY_BYTES / 16);
+                assertThat(connections).hasSizeLessThan(500);
+                return gateway.getPath(target + "13:00:00Z").statusCode() == 503;
+            });
+
+            assertThat(gateway.getPath(target + "12:00:30Z").statusCode()).isEqualTo(200);
+        } finally {
+            for (RawConnection connection : connections) {
+                connection.close();
+            }
+        }
+        waitUntil(
+                "the memory is free",
+                () -> gateway.getPath(target + "13:00:00Z").statusCode() == 200);
     }
 
     private void sendIncompleteBody(RawConnection connection, int sentBytes) throws IOException {

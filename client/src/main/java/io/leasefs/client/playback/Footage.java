@@ -3,24 +3,29 @@ package io.leasefs.client.playback;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import com.google.common.primitives.Longs;
 import io.leasefs.client.FootageClient;
 import io.leasefs.client.LeaseFsClient;
-import io.leasefs.media.splice.Transition;
+import io.leasefs.client.MemoryBudget;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.FootageFile;
 import io.leasefs.protocol.wire.FootageLimit;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Finds the footage of one feed by its capture time. Times are those at which the frames reached their recorder or gateway. Calls block,
@@ -30,11 +35,18 @@ public final class Footage {
     /** The longest range of {@link #listSegments}. */
     public static final Duration MAX_PLAYLIST_DURATION = Duration.ofHours(25);
 
-    private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(50);
-    private static final Duration MAX_POLL_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration FLUSH_POLL_INTERVAL = Duration.ofMillis(200);
 
-    /** A follower finds the file after its current one among those that end this recently, also if the clock has gone back. */
+    /** A follower also considers the footage that is this recent, because a successor's clock can be behind that of its predecessor. */
     private static final Duration FOLLOW_WINDOW = Duration.ofSeconds(30);
+
+    /**
+     * The changes since a follower has last listed segments.
+     *
+     * @param recentSegments the complete segments from the follower's last one on, and possibly earlier ones
+     * @param removedFileIds those of the known segments that their path no longer names
+     */
+    public record SegmentUpdate(List<Segment> recentSegments, Set<Long> removedFileIds) {}
 
     private final FootageClient client;
     private final FilePath path;
@@ -48,16 +60,25 @@ public final class Footage {
 
     /** No result has a frame from outside {@code limit}, nor one whose time is an estimate. */
     public Footage(LeaseFsClient client, String path, TimeRange limit, InstantSource clock) throws LeaseFsException {
-        this.client = new FootageClient(client);
-        this.path = FilePath.parse(path);
+        this(new FootageClient(client), FilePath.parse(path), limit, clock);
+    }
+
+    private Footage(FootageClient client, FilePath path, TimeRange limit, InstantSource clock) {
+        this.client = client;
+        this.path = path;
         this.limit = limit;
         this.clock = clock;
+    }
+
+    /** Returns the same feed, whose calls reserve the memory of their files, marks and segments in {@code budget}. */
+    public Footage withMemoryBudget(MemoryBudget budget) {
+        return new Footage(client.withMemoryBudget(budget), path, limit, clock);
     }
 
     public Timeline getTimeline(TimeRange range) throws IOException {
         // A recorder starts each file at a key frame, so the leader's listing suffices for a file without a pause.
         try (RunCatalog catalog = loadRuns(range, true, runs -> DecodableRuns.trimRuns(runs, Footage::isPartOfFile))) {
-            return Timeline.fromRuns(catalog.getRuns(), range.clampTo(limit), clock.millis());
+            return Timeline.fromRuns(markRollOver(catalog), range.clampTo(limit), clock.millis());
         }
     }
 
@@ -84,21 +105,32 @@ public final class Footage {
     /**
      * Returns the groups of pictures of a clip of {@code range}, except for files without capture times.
      *
-     * @param includesLiveEnd whether the last group of an open file is listed before it is complete
+     * @param includesLiveEnd whether the feed's last group is listed while it can still grow. If {@code range} has just ended, the call then
+     *     waits for the flush that covers its end.
      */
     public List<Segment> listSegments(TimeRange range, boolean includesLiveEnd) throws IOException {
-        try (RunCatalog catalog = loadRuns(range, false, this::trimRuns)) {
-            List<Piece> pieces = planPieces(catalog, range);
-            long durationMillis = pieces.stream()
-                    .mapToLong(piece -> piece.end().timeMillis() - piece.start().timeMillis())
-                    .sum();
-            if (durationMillis > MAX_PLAYLIST_DURATION.toMillis()) {
-                throw LeaseFsException.create(
-                        ErrorCode.INVALID_ARGUMENT,
-                        "a playlist has at most %d hours of footage; use a shorter range",
-                        MAX_PLAYLIST_DURATION.toHours());
-            }
-            return Segments.dividePieces(pieces, includesLiveEnd);
+        if (includesLiveEnd) {
+            waitForFlush(range.clampTo(limit).end());
+        }
+        try (RunCatalog catalog = loadPlayableRuns(range)) {
+            return divideRuns(catalog, includesLiveEnd);
+        }
+    }
+
+    /** Returns what has changed up to {@code end} for a follower that holds {@code knownSegments}, and has got as far as {@code last}. */
+    public SegmentUpdate listSegmentsAfter(Segment last, List<Segment> knownSegments, Instant end) throws IOException {
+        long listedFromMillis =
+                knownSegments.stream().mapToLong(Segment::startMillis).min().orElse(Long.MAX_VALUE);
+        TimeRange range = TimeRange.fromMillis(Math.min(last.startMillis(), end.toEpochMilli()), end.toEpochMilli());
+        try (RunCatalog catalog = loadRunsAfter(last.fileId(), last.startOffset(), range, listedFromMillis)) {
+            var pathsByFileId = new HashMap<Long, String>();
+            catalog.getFiles().forEach(file -> pathsByFileId.put(file.getFileId(), file.getPath()));
+            return new SegmentUpdate(
+                    divideRuns(catalog, false),
+                    knownSegments.stream()
+                            .filter(segment -> !segment.path().equals(pathsByFileId.get(segment.fileId())))
+                            .map(Segment::fileId)
+                            .collect(Collectors.toSet()));
         }
     }
 
@@ -136,28 +168,7 @@ public final class Footage {
      */
     public void followFeed(OutputStream output) throws IOException {
         checkState(limit.equals(TimeRange.ALL), "a feed with a limit cannot be followed");
-        var writer = new PieceWriter(output, true);
-        long fileId = 0;
-        long fromMillis = clock.millis();
-        for (Duration interval = MIN_POLL_INTERVAL; ; ) {
-            long startMillis =
-                    fileId == 0 ? fromMillis : Math.min(fromMillis, clock.millis() - FOLLOW_WINDOW.toMillis());
-            TimeRange range = TimeRange.fromMillis(startMillis, Long.MAX_VALUE);
-            try (RunCatalog catalog = loadRuns(range, false, this::trimRuns)) {
-                Piece piece = fileId == 0
-                        ? findNewestPiece(catalog, range)
-                        : findNextPiece(PiecePlanner.planPieces(catalog.getRuns(), range, true), fileId, fromMillis);
-                if (piece != null) {
-                    writer.writePiece(piece, true);
-                    fileId = piece.run().file().getFileId();
-                    fromMillis = piece.end().timeMillis();
-                    interval = MIN_POLL_INTERVAL;
-                    continue;
-                }
-            }
-            client.waitForDelay(interval);
-            interval = Comparators.min(interval.multipliedBy(2), MAX_POLL_INTERVAL);
-        }
+        FeedFollower.followFeed(this, client, clock, new PieceWriter(output, true));
     }
 
     /** Returns URL-safe text with which a gateway serves the footage within {@code range}, and no other byte of the feed. */
@@ -182,36 +193,108 @@ public final class Footage {
                 times.hasEnd() ? TimeRange.formatTime(times.end()) : "now");
     }
 
-    private @Nullable Piece findNewestPiece(RunCatalog catalog, TimeRange range) throws IOException {
-        Run run = Iterables.getLast(catalog.getRuns(), null);
-        if (run == null || !run.isLive()) {
-            return Iterables.getFirst(planPieces(catalog, range), null);
-        }
-        long timeMillis = Math.min(run.endMillis(), range.start().toEpochMilli());
-        return new Piece(
-                run,
-                FootageClient.waitForResult(MarkSearch.findStart(run, timeMillis)),
-                run.getEnd(),
-                Transition.RESTART);
+    RunCatalog loadPlayableRuns(TimeRange range) throws IOException {
+        return loadRuns(range, false, this::trimRuns);
     }
 
-    /** If the file with {@code fileId} has no piece, the next one is the first that ends after {@code endMillis}. */
-    private static @Nullable Piece findNextPiece(List<Piece> pieces, long fileId, long endMillis) {
-        for (int index = pieces.size() - 1; index >= 0; index--) {
-            if (pieces.get(index).run().file().getFileId() == fileId) {
-                return index + 1 < pieces.size() ? pieces.get(index + 1) : null;
+    /**
+     * Returns the runs that a follower needs after {@code offset} of a file, also if the feed's clock has gone back since.
+     *
+     * @param range starts at the time of {@code offset}
+     * @param listedFromMillis the catalog also lists the files from this time on
+     */
+    RunCatalog loadRunsAfter(long fileId, long offset, TimeRange range, long listedFromMillis) throws IOException {
+        RunCatalog.FileLister lister =
+                (fromMillis, toMillis) -> listFiles(Math.min(fromMillis, listedFromMillis), toMillis);
+        long startMillis = Math.min(range.start().toEpochMilli(), clock.millis() - FOLLOW_WINDOW.toMillis());
+        while (true) {
+            TimeRange times = TimeRange.fromMillis(startMillis, range.end().toEpochMilli());
+            RunCatalog catalog = RunCatalog.loadRuns(client, path, lister, times.clampTo(limit), false, this::trimRuns);
+            long stepMillis = catalog.findClockStepAfter(fileId, offset).orElse(startMillis);
+            if (stepMillis >= startMillis) {
+                return catalog;
             }
+            catalog.close();
+            startMillis = stepMillis;
         }
-        return pieces.stream()
-                .filter(piece -> piece.end().timeMillis() > endMillis)
-                .findFirst()
-                .orElse(null);
     }
 
     private RunCatalog loadRuns(TimeRange range, boolean includesEstimates, RunCatalog.RunFilter filter)
             throws IOException {
         return RunCatalog.loadRuns(
-                client, path, range.clampTo(limit), includesEstimates && limit.equals(TimeRange.ALL), filter);
+                client,
+                path,
+                this::listFiles,
+                range.clampTo(limit),
+                includesEstimates && limit.equals(TimeRange.ALL),
+                filter);
+    }
+
+    /** With a limit, a missing path looks like one without footage in that limit, because names show when a camera has recorded. */
+    private List<FootageFile> listFiles(long fromMillis, long toMillis) throws IOException {
+        try {
+            return client.listFiles(path, fromMillis, toMillis);
+        } catch (LeaseFsException error) {
+            if (limit.equals(TimeRange.ALL)
+                    || (error.getCode() != ErrorCode.NOT_FOUND && error.getCode() != ErrorCode.NOT_DIRECTORY)) {
+                throw error;
+            }
+            return List.of();
+        }
+    }
+
+    /** The last run of a feed stays live until the first flush of the file that follows it is due. */
+    private List<Run> markRollOver(RunCatalog catalog) {
+        var runs = new ArrayList<>(catalog.getRuns());
+        Run last = Iterables.getLast(runs, null);
+        if (last != null
+                && clock.millis() < last.endMillis() + Timeline.MAX_LIVE_DELAY_MILLIS
+                && catalog.getFiles().stream()
+                        .anyMatch(file -> file.getFileId() > last.file().getFileId()
+                                && file.getEntry().getIsOpen()
+                                && file.getEntry().getLength() == 0)) {
+            runs.set(runs.size() - 1, last.withLiveEnd());
+        }
+        return runs;
+    }
+
+    private void waitForFlush(Instant end) throws IOException {
+        Duration maxDelay = Duration.ofMillis(Timeline.MAX_LIVE_DELAY_MILLIS);
+        while (!clock.instant().isBefore(end) && clock.instant().isBefore(end.plus(maxDelay))) {
+            Timeline.Span last = Iterables.getLast(
+                    getTimeline(new TimeRange(end.minus(maxDelay), TimeRange.MAX_TIME))
+                            .spans(),
+                    null);
+            if (last == null || !last.isLive() || !last.end().isBefore(end)) {
+                return;
+            }
+            client.waitForDelay(FLUSH_POLL_INTERVAL);
+        }
+    }
+
+    private List<Segment> divideRuns(RunCatalog catalog, boolean includesLiveEnd) throws IOException {
+        List<Piece> pieces = planPieces(catalog, catalog.getRange());
+        if (Segments.computeDurationMillis(pieces) > MAX_PLAYLIST_DURATION.toMillis()) {
+            throw LeaseFsException.create(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "a playlist has at most %d hours of footage; use a shorter range",
+                    MAX_PLAYLIST_DURATION.toHours());
+        }
+        return Segments.dividePieces(
+                pieces,
+                includesLiveEnd || pieces.isEmpty() || !canGrow(pieces.get(pieces.size() - 1), catalog.getRange()),
+                client.getMemoryBudget());
+    }
+
+    /** A file can be closed inside a group of pictures, which the recorder that takes over then completes with its first flush. */
+    private boolean canGrow(Piece piece, TimeRange range) {
+        Run run = piece.run();
+        long endMillis = Longs.min(
+                run.endMillis(),
+                run.file().getEntry().getModificationTimeMillis(),
+                range.end().toEpochMilli());
+        return piece.end().offset() == run.endOffset()
+                && (run.isLive() || clock.millis() < endMillis + Timeline.MAX_LIVE_DELAY_MILLIS);
     }
 
     private List<Run> trimRuns(List<Run> runs) throws IOException {
@@ -223,7 +306,7 @@ public final class Footage {
                 || (!run.isLive() && run.endOffset() < run.file().getEntry().getLength());
     }
 
-    private List<Piece> planPieces(RunCatalog catalog, TimeRange range) throws IOException {
+    List<Piece> planPieces(RunCatalog catalog, TimeRange range) throws IOException {
         TimeRange times = range.clampTo(limit);
         return times.getDuration().isZero()
                 ? List.of()

@@ -1,13 +1,20 @@
 package io.leasefs.client.playback;
 
+import com.google.common.collect.Lists;
 import io.leasefs.client.FootageClient;
 import io.leasefs.protocol.CaptureMark;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 
 /** Reads all marks of many ranges, with the indexes of their chunks in parallel. */
 final class MarkReader {
+    private static final int MARK_HEAP_BYTES = 64;
+
+    /** The marks of this many chunks are read before their memory is reserved, because their count is unknown. */
+    private static final int BATCH_CHUNK_COUNT = 48;
+
     record FileRange(Recording file, long startOffset, long endOffset) {}
 
     private record Part(int rangeIndex, FileRange range) {}
@@ -29,14 +36,20 @@ final class MarkReader {
             }
             results.add(new ArrayList<>());
         }
-        List<List<CaptureMark>> marks = Futures.mapInParallel(
-                parts,
-                part -> part.range
-                        .file
-                        .getReader()
-                        .thenCompose(reader -> reader.readCaptureMarks(part.range.startOffset, part.range.endOffset)));
-        for (int index = 0; index < parts.size(); index++) {
-            results.get(parts.get(index).rangeIndex).addAll(marks.get(index));
+        for (List<Part> batch : Lists.partition(parts, BATCH_CHUNK_COUNT)) {
+            Iterator<List<CaptureMark>> batchMarks = Futures.mapInParallel(
+                            batch,
+                            part -> part.range
+                                    .file
+                                    .getReader()
+                                    .thenCompose(reader ->
+                                            reader.readCaptureMarks(part.range.startOffset, part.range.endOffset)))
+                    .iterator();
+            for (Part part : batch) {
+                List<CaptureMark> marks = batchMarks.next();
+                part.range.file.reserveMemory((long) MARK_HEAP_BYTES * marks.size());
+                results.get(part.rangeIndex).addAll(marks);
+            }
         }
         return results;
     }

@@ -31,7 +31,7 @@ final class PiecePlanner {
     private static final long ROUNDING_MILLIS = 10;
 
     /** Two encoders of one camera are taken to deliver a key frame within this time. */
-    private static final long SKEW_MILLIS = 100;
+    static final long SKEW_MILLIS = 100;
 
     /** Two runs with a longer gap between them are taken to have no frame in common. */
     private static final long MAX_SEARCHED_GAP_MILLIS = 1000;

@@ -53,8 +53,12 @@ final class PieceWriter {
         return container;
     }
 
-    /** @param isFollowing whether the piece extends to the end of its file, once that is closed */
-    void writePiece(Piece piece, boolean isFollowing) throws IOException {
+    /**
+     * Returns the offset up to which the file was read.
+     *
+     * @param isFollowing whether the piece extends to the end of its file, once that is closed
+     */
+    long writePiece(Piece piece, boolean isFollowing) throws IOException {
         long sampleOffset = piece.end().sampleOffset();
         long endOffset =
                 sampleOffset > 0 ? piece.run().endOffset() : piece.end().offset();
@@ -89,6 +93,7 @@ final class PieceWriter {
                     piece.start().offset(),
                     piece.transition());
             output.flush();
+            return input.getPosition();
         }
     }
 }

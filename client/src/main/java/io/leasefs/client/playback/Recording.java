@@ -58,6 +58,10 @@ final class Recording {
         return entry.getFileId();
     }
 
+    void reserveMemory(long byteCount) throws IOException {
+        client.getMemoryBudget().reserveBytes(byteCount);
+    }
+
     FootageFile getEntry() {
         return entry;
     }

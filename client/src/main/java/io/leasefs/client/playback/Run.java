@@ -78,6 +78,21 @@ record Run(
                 .withDecoderInput(headerOffset, null);
     }
 
+    Run withLiveEnd() {
+        return new Run(
+                file,
+                startOffset,
+                endOffset,
+                startMillis,
+                endMillis,
+                isDiscontinuity,
+                isEstimated,
+                true,
+                clockStepCount,
+                headerOffset,
+                reference);
+    }
+
     Run withClockSteps(int addedCount) {
         return new Run(
                 file,

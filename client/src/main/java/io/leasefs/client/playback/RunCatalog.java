@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -28,25 +29,41 @@ final class RunCatalog implements AutoCloseable {
         List<Run> filterRuns(List<Run> runs) throws IOException;
     }
 
+    /** Returns at least the files that can have footage between the two times. */
+    interface FileLister {
+        List<FootageFile> listFiles(long fromMillis, long toMillis) throws IOException;
+    }
+
+    /** The first run after a backward step of the feed's clock. */
+    private record ClockStep(long fileId, long offset, long timeMillis) {}
+
     private final List<Recording> files = new ArrayList<>();
+    private final List<ClockStep> clockSteps = new ArrayList<>();
+    private final TimeRange range;
     private final long fromMillis;
     private final long toMillis;
     private List<Run> runs = List.of();
 
-    private RunCatalog(long fromMillis, long toMillis) {
+    private RunCatalog(TimeRange range, long fromMillis, long toMillis) {
+        this.range = range;
         this.fromMillis = fromMillis;
         this.toMillis = toMillis;
     }
 
     static RunCatalog loadRuns(
-            FootageClient client, FilePath path, TimeRange range, boolean includesEstimates, RunFilter filter)
+            FootageClient client,
+            FilePath path,
+            FileLister lister,
+            TimeRange range,
+            boolean includesEstimates,
+            RunFilter filter)
             throws IOException {
         // The margin finds the run that joins one at the edge.
         long fromMillis = Math.max(0, range.start().toEpochMilli() - Run.JOIN_TOLERANCE_MILLIS);
         long toMillis = range.end().toEpochMilli() + Run.JOIN_TOLERANCE_MILLIS;
         for (int attempt = 1; ; attempt++) {
-            var catalog = new RunCatalog(fromMillis, toMillis);
-            client.listFiles(path, fromMillis, toMillis).stream()
+            var catalog = new RunCatalog(range, fromMillis, toMillis);
+            lister.listFiles(fromMillis, toMillis).stream()
                     .sorted(Comparator.comparingLong(FootageFile::getFileId))
                     .forEach(entry -> catalog.files.add(new Recording(client, path, entry)));
             try {
@@ -70,6 +87,23 @@ final class RunCatalog implements AutoCloseable {
     /** Returns the runs in the order of their recording, with the estimated ones first. */
     List<Run> getRuns() {
         return runs;
+    }
+
+    TimeRange getRange() {
+        return range;
+    }
+
+    /** Returns the listed files in the order of their ids, also those without a run in the range. */
+    List<Recording> getFiles() {
+        return files;
+    }
+
+    /** Returns the earliest time to which the feed's clock has gone back after {@code offset} of a file, also outside the range. */
+    OptionalLong findClockStepAfter(long fileId, long offset) {
+        return clockSteps.stream()
+                .filter(step -> step.fileId > fileId || (step.fileId == fileId && step.offset > offset))
+                .mapToLong(ClockStep::timeMillis)
+                .min();
     }
 
     @Override
@@ -105,6 +139,9 @@ final class RunCatalog implements AutoCloseable {
                 CaptureRun run = fileRuns.get(runIndex);
                 clockStepCount += run.getIsClockStep() && !repeatsClockStep(previous, run) ? 1 : 0;
                 previous = run;
+                if (run.getIsClockStep()) {
+                    clockSteps.add(new ClockStep(file.getFileId(), run.getStartOffset(), run.getStartMillis()));
+                }
                 if (!run.getNeedsMarks()) {
                     allRuns.add(new Run(
                             file,

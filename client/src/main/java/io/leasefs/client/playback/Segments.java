@@ -1,6 +1,7 @@
 package io.leasefs.client.playback;
 
 import com.google.common.collect.Iterables;
+import io.leasefs.client.MemoryBudget;
 import io.leasefs.media.scan.ContainerFormat;
 import io.leasefs.media.splice.Container;
 import io.leasefs.protocol.CaptureMark;
@@ -17,13 +18,22 @@ final class Segments {
 
     private static final long MIN_BYTES = 1 << 20;
 
+    /** The heap of a segment, with its group, its future and its list entries. */
+    private static final int SEGMENT_HEAP_BYTES = 256;
+
+    /** Memory is reserved for segments of this duration before any mark is read, and for further ones after that. */
+    private static final long ASSUMED_DURATION_MILLIS = 1000;
+
     /** The part of {@code piece} from one key frame to the next. */
     private record Group(Piece piece, Cut start, Cut end) {}
 
     private Segments() {}
 
-    /** @param includesLiveEnd whether the frames after the last key frame of an open file form a segment, which would later grow */
-    static List<Segment> dividePieces(List<Piece> pieces, boolean includesLiveEnd) throws IOException {
+    /** @param includesLastGroup whether the frames after the last cut of the last piece form a segment */
+    static List<Segment> dividePieces(List<Piece> pieces, boolean includesLastGroup, MemoryBudget budget)
+            throws IOException {
+        long reservedCount = computeDurationMillis(pieces) / ASSUMED_DURATION_MILLIS + pieces.size();
+        budget.reserveBytes(SEGMENT_HEAP_BYTES * reservedCount);
         Futures.mapInParallel(pieces, piece -> piece.run().getContainer());
         Iterator<List<CaptureMark>> marks = MarkReader.readMarks(pieces.stream()
                         .map(piece -> new MarkReader.FileRange(
@@ -40,11 +50,12 @@ final class Segments {
                 if (cut != null
                         && (cut.timeMillis() - start.timeMillis() >= MIN_DURATION_MILLIS
                                 || cut.offset() - start.offset() >= MIN_BYTES)) {
+                    budget.reserveBytes(groups.size() < reservedCount ? 0 : SEGMENT_HEAP_BYTES);
                     groups.add(new Group(piece, start, cut));
                     start = cut;
                 }
             }
-            if (includesLiveEnd || !piece.toRun().isLive() || !piece.equals(Iterables.getLast(pieces))) {
+            if (includesLastGroup || !piece.equals(Iterables.getLast(pieces))) {
                 groups.add(new Group(piece, start, piece.end()));
             }
         }
@@ -57,6 +68,13 @@ final class Segments {
             }
         }
         return segments;
+    }
+
+    static long computeDurationMillis(List<Piece> pieces) {
+        return pieces.stream()
+                .mapToLong(piece ->
+                        Math.max(0, piece.end().timeMillis() - piece.start().timeMillis()))
+                .sum();
     }
 
     private static CompletableFuture<Boolean> isTableSuffix(Group group) {

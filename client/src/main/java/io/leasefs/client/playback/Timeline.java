@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
 /** The footage within a range of time, and the parts of that range without any. Both lists are ascending. */
 public record Timeline(List<Span> spans, List<TimeRange> gaps) {
     /** An open file's footage ends at its last flush. A flush waits up to 9 s for a key frame. */
-    private static final long MAX_LIVE_DELAY_MILLIS = 15_000;
+    static final long MAX_LIVE_DELAY_MILLIS = 15_000;
 
     /**
      * Footage without a gap.

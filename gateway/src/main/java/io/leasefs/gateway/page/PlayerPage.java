@@ -3,6 +3,7 @@ package io.leasefs.gateway.page;
 import com.google.common.hash.Hashing;
 import com.google.common.io.Resources;
 import io.leasefs.client.LeaseFsClient;
+import io.leasefs.client.playback.TimeRange;
 import io.leasefs.http.HttpExchange;
 import io.leasefs.http.HttpStatusException;
 import io.leasefs.http.RequestConditions;
@@ -29,13 +30,15 @@ public final class PlayerPage {
 
     private PlayerPage() {}
 
-    public static void sendFile(HttpExchange exchange, LeaseFsClient client, String path) throws IOException {
+    public static void sendFile(HttpExchange exchange, LeaseFsClient client, String path, TimeRange limit)
+            throws IOException {
         String name = exchange.getParameters(PARAMETER).getOrDefault(PARAMETER, "");
         PageFile file = FILES_BY_NAME.get(name);
         if (file == null) {
             throw new HttpStatusException(HttpStatus.BAD_REQUEST_400, "query parameter \"player\" must be empty");
         }
-        if (name.isEmpty()) {
+        // A link with a limit has been verified, and must not show which names exist.
+        if (name.isEmpty() && limit.equals(TimeRange.ALL)) {
             // A wrong token or path fails here, where the browser asks for a password or shows the error.
             var _ = client.getStatus(path);
         }

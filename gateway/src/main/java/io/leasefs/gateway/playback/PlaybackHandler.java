@@ -16,6 +16,7 @@ import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ErrorCode;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -30,6 +31,10 @@ public final class PlaybackHandler {
     private static final int MAX_LISTED_GAP_COUNT = 64;
 
     private static final Pattern BOUNDED_RANGE = Pattern.compile("bytes=([0-9]{1,18})-([0-9]{1,18})");
+
+    /** These errors would show the holder of a link with a limit which names exist. */
+    private static final Set<ErrorCode> NAME_ERRORS =
+            Set.of(ErrorCode.NOT_FOUND, ErrorCode.NOT_DIRECTORY, ErrorCode.IS_DIRECTORY);
 
     private final PlaylistSender playlists = new PlaylistSender();
 
@@ -50,7 +55,8 @@ public final class PlaybackHandler {
     /** Returns false for a request that is not about footage, unless it has a {@code limit}. */
     public boolean tryAnswerRequest(HttpExchange exchange, LeaseFsClient client, String path, TimeRange limit)
             throws IOException {
-        var footage = new Footage(client, path, limit, exchange.getClocks().wallClock());
+        var footage = new Footage(client, path, limit, exchange.getClocks().wallClock())
+                .withMemoryBudget(exchange::reserveMemory);
         try {
             if (exchange.hasParameter("timeline")) {
                 startResponse(exchange, "timeline", "from", "to");
@@ -126,7 +132,13 @@ public final class PlaybackHandler {
         }
         long startOffset = Long.parseLong(range.group(1));
         long endOffset = Long.parseLong(range.group(2)) + 1;
-        try (LeaseFsInputStream input = client.openFile(path)) {
+        LeaseFsInputStream input;
+        try {
+            input = client.openFile(path);
+        } catch (LeaseFsException error) {
+            throw NAME_ERRORS.contains(error.getCode()) ? refusal : error;
+        }
+        try (input) {
             if (startOffset >= endOffset || !footage.isWithinLimit(input.getFileId(), startOffset, endOffset)) {
                 throw refusal;
             }

@@ -1,5 +1,6 @@
 package io.leasefs.gateway.playback;
 
+import com.google.common.collect.Iterables;
 import io.leasefs.client.playback.Segment;
 import io.leasefs.client.playback.TimeRange;
 import io.leasefs.client.playback.UnplayableFootageException;
@@ -12,24 +13,44 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An HLS media playlist (RFC 8216) whose segments are byte ranges of stored files.
  *
  * @param firstSequence the count of segments that a live playlist has dropped
  * @param droppedDiscontinuityCount the count of discontinuities among those
+ * @param lastSegment the position of a live playlist, also if that segment has been dropped
  */
-record Playlist(List<Segment> segments, long firstSequence, long droppedDiscontinuityCount) {
+record Playlist(
+        List<Segment> segments,
+        long firstSequence,
+        long droppedDiscontinuityCount,
+        @Nullable Segment lastSegment) {
     static final String CONTENT_TYPE = "application/vnd.apple.mpegurl";
 
     /** A player needs three segments to start. */
     private static final int MIN_KEPT_SEGMENT_COUNT = 6;
 
+    Playlist(List<Segment> segments, long firstSequence) {
+        this(segments, firstSequence, 0, Iterables.getLast(segments, null));
+    }
+
+    /** Drops the segments up to the last one in {@code fileIds}. Numbers are consecutive, so none can be dropped from the middle. */
+    Playlist dropFiles(Set<Long> fileIds) {
+        int keptIndex = segments.size();
+        while (keptIndex > 0 && !fileIds.contains(segments.get(keptIndex - 1).fileId())) {
+            keptIndex--;
+        }
+        return dropSegments(segments, keptIndex);
+    }
+
     /** Adds those of {@code recentSegments} that follow the last segment, and drops the ones that have left {@code window}. */
     Playlist appendSegments(List<Segment> recentSegments, Duration window) {
         var joined = new ArrayList<>(segments);
-        joined.addAll(segments.isEmpty() ? recentSegments : selectNewSegments(segments.getLast(), recentSegments));
+        joined.addAll(lastSegment == null ? recentSegments : selectNewSegments(lastSegment, recentSegments));
         int keptIndex = joined.size();
         for (long keptMillis = 0;
                 keptIndex > 0
@@ -37,13 +58,18 @@ record Playlist(List<Segment> segments, long firstSequence, long droppedDisconti
             Segment segment = joined.get(--keptIndex);
             keptMillis += segment.endMillis() - segment.startMillis();
         }
+        return dropSegments(joined, keptIndex);
+    }
+
+    private Playlist dropSegments(List<Segment> allSegments, int keptIndex) {
         return new Playlist(
-                List.copyOf(joined.subList(keptIndex, joined.size())),
+                List.copyOf(allSegments.subList(keptIndex, allSegments.size())),
                 firstSequence + keptIndex,
                 droppedDiscontinuityCount
-                        + joined.subList(0, keptIndex).stream()
+                        + allSegments.subList(0, keptIndex).stream()
                                 .filter(Segment::isDiscontinuity)
-                                .count());
+                                .count(),
+                Iterables.getLast(allSegments, lastSegment));
     }
 
     /**
@@ -139,6 +165,7 @@ record Playlist(List<Segment> segments, long firstSequence, long droppedDisconti
             }
         }
         var newSegments = new ArrayList<>(recentSegments.stream()
+                .filter(segment -> segment.fileId() != last.fileId() || segment.startOffset() >= last.endOffset())
                 .dropWhile(segment -> (segment.startMillis() + segment.endMillis()) / 2 <= last.endMillis())
                 .toList());
         if (!newSegments.isEmpty()) {

@@ -8,6 +8,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Comparators;
 import io.leasefs.client.playback.Footage;
+import io.leasefs.client.playback.Footage.SegmentUpdate;
 import io.leasefs.client.playback.Segment;
 import io.leasefs.client.playback.TimeRange;
 import io.leasefs.http.HttpExchange;
@@ -22,6 +23,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.eclipse.jetty.http.HttpStatus;
 
 /**
@@ -38,13 +40,16 @@ final class PlaylistSender {
     /** A playlist with an end in the future ends this long after it, when the last flush has arrived. */
     private static final Duration END_DELAY = Duration.ofSeconds(15);
 
-    /** A gateway that lacks a playlist counts its dropped segments only if they cover less than this. */
-    private static final Duration MAX_COUNTED_DURATION = Duration.ofHours(1);
+    /** A gateway that lacks a playlist counts the segments of this much time, which stays below the limit if key frames extend it. */
+    private static final Duration MAX_COUNTED_DURATION = Footage.MAX_PLAYLIST_DURATION.minusMinutes(5);
 
-    /** Otherwise it assumes this many per millisecond, which is more than there were, so that players skip ahead. */
+    /** For earlier times it assumes this many per millisecond, which is more than there were, so that players skip ahead. */
     private static final double MAX_SEGMENTS_PER_MILLI = 0.005;
 
     private static final int MAX_CACHED_SEGMENT_COUNT = 500_000;
+
+    /** A response holds lists of a cached playlist's segments, and the segments themselves once the cache has dropped them. */
+    private static final int CACHED_SEGMENT_HEAP_BYTES = 96;
 
     private record LiveKey(String path, TimeRange range, TimeRange limit, Duration window) {}
 
@@ -82,8 +87,8 @@ final class PlaylistSender {
         }
         boolean isEnded = !isLive || now.isAfter(range.end().plus(END_DELAY));
         Playlist playlist = isLive
-                ? updatePlaylist(footage, new LiveKey(path, range, limit, window), now)
-                : new Playlist(footage.listSegments(range, true), 0, 0);
+                ? updatePlaylist(exchange, footage, new LiveKey(path, range, limit, window), now)
+                : new Playlist(footage.listSegments(range, true), 0);
         if (playlist.segments().isEmpty()) {
             throw footage.createNoFootage(range);
         }
@@ -101,30 +106,37 @@ final class PlaylistSender {
     }
 
     /** The listing of the recent segments also proves that the caller may read the cached ones. */
-    private Playlist updatePlaylist(Footage footage, LiveKey key, Instant now) throws IOException {
+    private Playlist updatePlaylist(HttpExchange exchange, Footage footage, LiveKey key, Instant now)
+            throws IOException {
         Playlist cached = livePlaylists.getIfPresent(key);
-        Instant start = key.range.start();
-        Playlist initial = new Playlist(List.of(), 0, 0);
-        Instant windowStart = Comparators.min(now, key.range.end()).minus(key.window);
-        if (cached != null && !cached.segments().isEmpty()) {
-            // After a backward step of the clock, the new segments are older than the last one.
-            start = Comparators.max(
-                    start,
-                    Comparators.min(
-                            Instant.ofEpochMilli(cached.segments().getLast().startMillis()), now.minus(END_DELAY)));
-        } else if (start.plus(MAX_COUNTED_DURATION).isBefore(windowStart)) {
-            initial = new Playlist(
-                    List.of(), (long) (Duration.between(start, windowStart).toMillis() * MAX_SEGMENTS_PER_MILLI), 0);
-            start = windowStart;
+        Segment last = cached == null ? null : cached.lastSegment();
+        Playlist base;
+        SegmentUpdate update;
+        if (cached != null && last != null) {
+            exchange.reserveMemory(
+                    (long) CACHED_SEGMENT_HEAP_BYTES * cached.segments().size());
+            base = cached;
+            update = footage.listSegmentsAfter(last, cached.segments(), key.range.end());
+        } else {
+            long skippedMillis = computeSkippedMillis(key, now);
+            base = new Playlist(List.of(), (long) (skippedMillis * MAX_SEGMENTS_PER_MILLI));
+            var countedRange = new TimeRange(key.range.start().plusMillis(skippedMillis), key.range.end());
+            update = new SegmentUpdate(footage.listSegments(countedRange, false), Set.of());
         }
-        List<Segment> recentSegments = footage.listSegments(new TimeRange(start, key.range.end()), false);
-        Playlist base = cached == null || cached.segments().isEmpty() ? initial : cached;
         return requireNonNull(livePlaylists
                 .asMap()
                 .compute(
                         key,
-                        (_, current) -> (current == null || current.segments().isEmpty() ? base : current)
-                                .appendSegments(recentSegments, key.window)));
+                        (_, current) -> (current == null || current.lastSegment() == null ? base : current)
+                                .dropFiles(update.removedFileIds())
+                                .appendSegments(update.recentSegments(), key.window)));
+    }
+
+    /** Returns the time at the start of a playlist whose segments are not counted. It rises in steps, within which all gateways agree. */
+    private static long computeSkippedMillis(LiveKey key, Instant now) {
+        Instant windowStart = Comparators.min(now, key.range.end()).minus(key.window);
+        long stepMillis = MAX_COUNTED_DURATION.minus(key.window).toMillis();
+        return Math.max(0, Duration.between(key.range.start(), windowStart).toMillis()) / stepMillis * stepMillis;
     }
 
     private static Duration parseWindow(Map<String, String> parameters, Duration defaultWindow)

@@ -6,6 +6,8 @@
 const HOUR_MILLIS = 3_600_000;
 const REFRESH_MILLIS = 5_000;
 const MAX_LISTED_GAPS = 1000;
+/** A playlist that starts this long after a key frame's time has nothing from before that frame. */
+const KEY_FRAME_MARGIN_MILLIS = 100;
 
 // A URL that is relative to the document would inherit its user name and password, which fetch() refuses.
 const feedUrl = location.origin + location.pathname;
@@ -188,6 +190,26 @@ function playLive() {
   loadPlaylist(null, null);
 }
 
+/**
+ * A media source keeps the tracks of its first segment, so playback needs another one where a camera's audio starts or ends.
+ * @param {Hls} hls @param {(changeTime: number) => void} action
+ */
+function handleTrackChange(hls, action) {
+  let segmentTime = 0;
+  let firstTrackCount = 0;
+  hls.on(Hls.Events.FRAG_LOADING, (_, { frag }) => (segmentTime = frag.sn === "initSegment" ? segmentTime : frag.programDateTime));
+  hls.on(Hls.Events.FRAG_PARSING_INIT_SEGMENT, (_, { tracks }) => {
+    // MP4 has one entry for all of its tracks.
+    const trackCount = Object.values(tracks).flatMap((track) => track.codec?.split(",") ?? [""]).length;
+    firstTrackCount ||= trackCount;
+    if (trackCount !== firstTrackCount) {
+      const changeTime = segmentTime;
+      // hls.js cannot be destroyed inside one of its events.
+      setTimeout(() => hls === player && action(changeTime));
+    }
+  });
+}
+
 /** @param {?number} from null for the live edge @param {?number} to */
 function loadPlaylist(from, to) {
   if (!Hls.isSupported()) {
@@ -206,6 +228,17 @@ function loadPlaylist(from, to) {
     hls.startLoad(from === null ? -1 : Math.max(0, from - (firstSegment?.programDateTime ?? from)) / 1000);
     // play() is rejected if another playlist replaces this one first.
     video.play().catch(() => {});
+  });
+  handleTrackChange(hls, (changeTime) => {
+    const time = Math.max(from ?? 0, hls.playingDate?.getTime() ?? 0);
+    if (from === null) {
+      playLive();
+    } else if (time < changeTime - KEY_FRAME_MARGIN_MILLIS) {
+      stopPlayback();
+      loadPlaylist(time, changeTime);
+    } else {
+      playFrom(Math.max(time, changeTime) + KEY_FRAME_MARGIN_MILLIS).catch(showError);
+    }
   });
   hls.on(Hls.Events.ERROR, (_, event) => {
     if (event.fatal && hls === player) {

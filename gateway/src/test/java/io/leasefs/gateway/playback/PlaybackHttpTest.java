@@ -118,6 +118,24 @@ class PlaybackHttpTest extends EmbeddedGatewayTestCase {
     }
 
     @Test
+    void answersLimitedLinkEquallyForExistingAndMissingNames() throws Exception {
+        Upload upload = feed.startUpload(feed.encodeSource(Format.TS, 2, ""));
+        upload.writeSeconds(0, 2, 100);
+        upload.writer.closeAtEnd();
+        String link = SignedLinks.createLink(gateway.client, feed.path, Duration.ofHours(1), createRange(0, 5));
+
+        for (String query : List.of("", "?timeline", "?clip", "?playlist", "?playlist&window=1s", "?player")) {
+            HttpResponse<byte[]> missing = sendRequest(link + "/absent" + query, "bytes=0-187");
+            for (String name : List.of("/day%200", "/day%200/0.ts", "/day%200/0.ts/child")) {
+                HttpResponse<byte[]> response = sendRequest(link + name + query, "bytes=0-187");
+                assertThat(response.statusCode()).as(name + query).isEqualTo(missing.statusCode());
+                assertThat(new String(response.body(), UTF_8).replace(name.replace("%20", " "), "/absent"))
+                        .isEqualTo(new String(missing.body(), UTF_8));
+            }
+        }
+    }
+
+    @Test
     void extendsLivePlaylistAcrossFilesWithEqualNumbersOnBothGateways() throws Exception {
         Source source = feed.encodeSource(Format.TS, 8, "");
         double startSeconds = Math.floor(getSeconds(Instant.now())) - 20;

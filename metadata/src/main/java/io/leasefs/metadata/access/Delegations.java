@@ -117,7 +117,17 @@ final class Delegations {
         TokenEntry token =
                 verifySignature(state, link.toBuilder().setPath(linkPath).build(), false);
         checkExpiry(link.getExpiryMillis());
-        RedeemedAccess.Builder access = createAccess(state, token, path, ReadDelegation.Scope.TREE);
+        // A clip opens each file of a directory when it gets there. A gateway uses the access for that one download,
+        // whereas the link's
+        // holder could start others with it.
+        boolean isDirectoryDownload =
+                isGateway(request.getGatewaySecret()) && state.getNamespace().findPath(path) instanceof DirectoryInode;
+        RedeemedAccess.Builder access = createAccess(
+                state,
+                token,
+                path,
+                ReadDelegation.Scope.TREE,
+                isDirectoryDownload ? MAX_TRANSFER_DURATION : REDEEMED_VALIDITY);
         if (link.hasFootageLimit()) {
             checkGateway(request.getGatewaySecret(), "a link with a time range");
             access.setFootageLimit(link.getFootageLimit());
@@ -190,7 +200,8 @@ final class Delegations {
                         state,
                         token,
                         path,
-                        request.isObject() ? ReadDelegation.Scope.FILE : ReadDelegation.Scope.LISTING)
+                        request.isObject() ? ReadDelegation.Scope.FILE : ReadDelegation.Scope.LISTING,
+                        REDEEMED_VALIDITY)
                 .setIsBucketMissing(token.coversPath(path) && isBucketMissing)
                 .addAllBucketNames(request.isObject() ? List.of() : bucketNames)
                 .build();
@@ -294,10 +305,13 @@ final class Delegations {
         }
     }
 
+    private boolean isGateway(ByteString gatewaySecret) {
+        return MessageDigest.isEqual(
+                ClusterSecrets.deriveGatewaySecret(secrets.rootTokenHash()).toByteArray(), gatewaySecret.toByteArray());
+    }
+
     private void checkGateway(ByteString gatewaySecret, String subject) throws LeaseFsException {
-        if (!MessageDigest.isEqual(
-                ClusterSecrets.deriveGatewaySecret(secrets.rootTokenHash()).toByteArray(),
-                gatewaySecret.toByteArray())) {
+        if (!isGateway(gatewaySecret)) {
             throw LeaseFsException.create(
                     ErrorCode.PERMISSION_DENIED, "permission denied: %s works only at a gateway", subject);
         }
@@ -334,11 +348,11 @@ final class Delegations {
     }
 
     private RedeemedAccess.Builder createAccess(
-            MetadataState state, TokenEntry token, FilePath path, ReadDelegation.Scope scope) {
+            MetadataState state, TokenEntry token, FilePath path, ReadDelegation.Scope scope, Duration validity) {
         ReadDelegation.Builder delegation = ReadDelegation.newBuilder()
                 .setPath(path.toString())
                 .setScope(scope)
-                .setExpiryMillis(wallClock.getAsLong() + REDEEMED_VALIDITY.toMillis());
+                .setExpiryMillis(wallClock.getAsLong() + validity.toMillis());
         if (scope != ReadDelegation.Scope.LISTING
                 && token.coversPath(path)
                 && state.getNamespace().findPath(path) instanceof FileInode file) {

@@ -5,16 +5,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leasefs.client.AsyncClient;
 import io.leasefs.client.CreateOptions;
+import io.leasefs.client.FootageClient;
 import io.leasefs.client.RetentionPolicies;
 import io.leasefs.client.read.AsyncReader;
 import io.leasefs.client.simulation.SimulatedClient;
 import io.leasefs.client.write.AsyncWriter;
+import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.PermissionDeniedException;
 import io.leasefs.protocol.error.UnauthenticatedException;
+import io.leasefs.protocol.security.ClusterSecrets;
 import io.leasefs.protocol.security.Permission;
 import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.HoldStatus;
 import io.leasefs.protocol.wire.TrashEntryStatus;
+import io.leasefs.testkit.SimulatedCredentials;
 import io.leasefs.testkit.SimulatedNode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -156,6 +160,29 @@ final class ProtectionTest extends LifecycleFixture {
         cluster.waitForResult(asyncClient.revokeToken("viewer"));
         createClient("viewer", Permission.READ);
         assertUnauthenticated(gateway.redeemReadLink(laterLink, "/door"), holder.getStatus("/door/day/1.ts"));
+    }
+
+    @Test
+    void onlyGatewayKeepsOpeningFilesOfDirectoryLinkDuringLongDownload() throws IOException {
+        writeFile("/door/day/1.ts");
+        writeFile("/doorbell/1.ts");
+        String link = cluster.waitForResult(
+                createClient("viewer", Permission.READ).createReadLink("/door", Duration.ofMinutes(1)));
+        AsyncClient holder = asyncClient.withToken(cluster.waitForResult(asyncClient.redeemReadLink(link, "/door")));
+        AsyncClient gateway =
+                asyncClient.withToken(Token.fromRedeemedAccess(cluster.waitForResult(new FootageClient(asyncClient)
+                        .redeemReadLinkAsync(
+                                link,
+                                FilePath.parse("/door"),
+                                ClusterSecrets.deriveGatewaySecret(SimulatedCredentials.SECRETS.rootTokenHash())))));
+
+        cluster.runFor(Duration.ofMinutes(6));
+        assertThat(cluster.waitForResult(gateway.openFile("/door/day/1.ts")).getLength())
+                .isPositive();
+        assertDenied("does not cover", gateway.openFile("/doorbell/1.ts"));
+        assertDenied("expired", holder.openFile("/door/day/1.ts"));
+        cluster.waitForResult(asyncClient.revokeToken("viewer"));
+        assertUnauthenticated(gateway.openFile("/door/day/1.ts"));
     }
 
     private void assertDenied(String expectedMessage, CompletableFuture<?>... results) {

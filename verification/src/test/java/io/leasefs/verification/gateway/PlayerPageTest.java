@@ -79,6 +79,19 @@ class PlayerPageTest {
         assertThat(browser.drainConsole()).isEmpty();
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"TS", "MP4"})
+    void playsAcrossStartAndEndOfAudio(Format format) throws Exception {
+        feed.recordFile(feed.encodeSource(format, 3, " -an"), 0);
+        feed.recordFile(feed.encodeSource(format, 3, ""), 3);
+        feed.recordFile(feed.encodeSource(format, 3, " -an"), 20);
+
+        browser.openUrl(gateway.getFileUrl(feed.path) + "?player#" + TestFeed.START);
+
+        browser.waitForText("#message", "^End of the footage.$");
+        assertThat(browser.getTexts("#clock").getFirst()).matches("2026-03-01 17:30:2[23]");
+    }
+
     @Test
     void playsNextFootageAfterTimeInGapAndSaysSo() throws Exception {
         feed.recordFile(feed.encodeSource(Format.TS, 5, ""), 7200);
