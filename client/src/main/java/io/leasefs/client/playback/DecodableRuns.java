@@ -155,10 +155,7 @@ final class DecodableRuns {
                 .thenCompose(search -> keySearch.thenCompose(earlier -> {
                     Frame first = search.match();
                     Frame keyFrame = earlier.match();
-                    if (first == null
-                            || keyFrame == null
-                            || keyFrame.offset() >= run.startOffset()
-                            || search.getLeadMillis() > MAX_DEVIATION_MILLIS) {
+                    if (first == null || keyFrame == null || keyFrame.offset() >= run.startOffset()) {
                         return completedFuture(false);
                     }
                     if (hasEndMark

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The tracks of a clip stay continuous and in step when their timestamps jump. */
 class ClipTimestampTest extends FootageTestCase {
@@ -42,6 +43,22 @@ class ClipTimestampTest extends FootageTestCase {
             assertThat(times).isSorted();
             assertThat(times.getLast() - times.getFirst()).as(track).isCloseTo(8, within(0.5));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {50, 70, 90, 110, 130})
+    void keepsClusterThatStartsWithAudioBeforeJumpOfVideo(int clusterMillis) throws Exception {
+        byte[] stream = Clips.encodeClip(
+                8,
+                Clips.H264_AND_AAC
+                        + " -bf 0 -g 50 -sc_threshold 0 -output_ts_offset 100 -f matroska -cluster_time_limit "
+                        + clusterMillis);
+        shiftBlocks(stream, 30, 0);
+        Upload upload = feed.startUpload(feed.encodeSource(Format.MKV, 1, ""));
+        upload.writeBytes(stream, 0);
+        upload.writer.closeAtEnd();
+
+        assertThat(listFrameTimes(feed.readClip(createRange(-5, 20)), "v")).hasSize(200);
     }
 
     /** Shifts the timestamps from second 3.5 on. Without B-frames, a PES packet has only one. */

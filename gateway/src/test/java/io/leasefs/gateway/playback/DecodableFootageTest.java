@@ -138,13 +138,37 @@ class DecodableFootageTest extends FootageTestCase {
 
     @Test
     void showsNoGapAtJumpOfTimestampsWithShortDelay() throws Exception {
-        Upload upload = feed.startUpload(
-                feed.encodeSource(Format.TS, 4, " -an -bf 0 -g 100 -bsf:v setts=ts=TS+gte(N\\,40)*30/TB"));
+        Upload upload = feed.startUpload(feed.encodeSource(
+                Format.TS, 4, " -an -bf 0 -g 100 -bsf:v setts=pts=PTS+gte(N\\,40)*30/TB:dts=DTS+gte(N\\,40)*30/TB"));
         upload.writeFrames(0, 40, 0);
         upload.writeFrames(40, 100, 2.3);
         upload.writer.closeAtEnd();
 
         assertThat(listSpanStarts()).containsExactly(0.0);
+    }
+
+    @Test
+    @ExpectedFailure("a timeline reads nothing of a file without a pause")
+    void startsTimelineAtFirstKeyFrameOfUpload() throws Exception {
+        Source source = feed.encodeSource(Format.TS, 8, " -an -bf 0 -g 100");
+        Upload upload = feed.startUpload(source);
+        upload.writeUnflushed(Arrays.copyOf(source.bytes(), 3 * 188), 0.4);
+        upload.writeFrames(10, 200, 0.4);
+        upload.writer.closeAtEnd();
+
+        assertThat(listSpanStarts()).containsExactly(4.0);
+    }
+
+    @Test
+    @ExpectedFailure("the frame numbers wrap around after 16 frames")
+    void omitsFramesAfterLossThatFrameNumbersHide() throws Exception {
+        Source source = feed.encodeSource(Format.TS, 10, " -an -bf 0 -g 100");
+        Upload upload = feed.startUpload(source);
+        upload.writeFrames(0, 100, 0);
+        upload.writeFrames(168, 250, 6.72);
+        upload.writer.closeAtEnd();
+
+        assertThat(listSpanStarts()).containsExactly(0.0, 8.0);
     }
 
     @Test

@@ -16,6 +16,7 @@ import io.leasefs.gateway.playback.TestFeed.Source;
 import io.leasefs.gateway.playback.TestFeed.Upload;
 import io.leasefs.testkit.Clips;
 import io.leasefs.testkit.ExpectedFailure;
+import io.leasefs.testkit.Programs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -128,25 +129,29 @@ class OverlappingFootageTest extends FootageTestCase {
     @ParameterizedTest
     @ValueSource(strings = {" -bf 0", ""})
     void joinsRecordersWhoseFragmentsDiffer(String options) throws Exception {
-        Path stream = Files.write(
-                directory.resolve("source"),
-                Clips.encodeClip(9, Clips.H264_AND_AAC + " -an -sc_threshold 0 -g 40" + options + Clips.MPEG_TS));
-        String muxer = " -c copy -f mp4 -movflags empty_moov+default_base_moof -frag_duration 1000000 -";
-        Source source = feed.divideSource(Format.MP4, 9, Clips.runFfmpeg("-i " + stream + muxer));
-        byte[] rest = Clips.runFfmpeg("-i " + stream + " -bsf:v noise=amount=0:drop=lt(n\\,80)+gte(n\\,205)" + muxer);
-        Upload primary = feed.startUpload(source);
-        primary.writeSeconds(0, 5, 0);
-        client.recoverLease(primary.filePath);
-        Upload successor = feed.startUpload(source);
-        for (int index = 0; index < 5; index++) {
-            int endOffset = index == 4 ? rest.length : Clips.findFragment(rest, index + 1);
-            successor.writeBytes(
-                    Arrays.copyOfRange(rest, index == 0 ? 0 : Clips.findFragment(rest, index), endOffset), 4.2 + index);
-        }
-        successor.writer.closeAtEnd();
+        Source source = recordUnalignedTakeover(options);
 
         assertThat(decodeClip(0, 20))
                 .startsWith(source.frames().subList(0, 200).toArray(String[]::new))
+                .hasSize(205);
+    }
+
+    @Test
+    @ExpectedFailure("a segment consists of whole fragments")
+    void listsAllFramesOfRecordersWhoseFragmentsDiffer() throws Exception {
+        recordUnalignedTakeover(" -bf 0");
+
+        assertThat(Programs.runProgram(
+                                "ffprobe",
+                                "-v",
+                                "quiet",
+                                "-show_entries",
+                                "packet=size",
+                                "-of",
+                                "csv=p=0",
+                                Files.write(directory.resolve("playlist"), readPlaylist(feed.footage, TimeRange.ALL))
+                                        .toString())
+                        .lines())
                 .hasSize(205);
     }
 
@@ -207,6 +212,27 @@ class OverlappingFootageTest extends FootageTestCase {
         feed.recordFile(feed.encodeSource(Format.TS, 8, " -vf vflip"), 1);
 
         assertThatThrownBy(() -> feed.footage.openClip(createRange(0, 20))).hasMessageContaining("several feeds");
+    }
+
+    /** The successor has the frames 80 to 204, so its fragments start five frames after those of the primary. */
+    private Source recordUnalignedTakeover(String options) throws Exception {
+        Path stream = Files.write(
+                directory.resolve("source"),
+                Clips.encodeClip(9, Clips.H264_AND_AAC + " -an -sc_threshold 0 -g 40" + options + Clips.MPEG_TS));
+        String muxer = " -c copy -f mp4 -movflags empty_moov+default_base_moof -frag_duration 1000000 -";
+        Source source = feed.divideSource(Format.MP4, 9, Clips.runFfmpeg("-i " + stream + muxer));
+        byte[] rest = Clips.runFfmpeg("-i " + stream + " -bsf:v noise=amount=0:drop=lt(n\\,80)+gte(n\\,205)" + muxer);
+        Upload primary = feed.startUpload(source);
+        primary.writeSeconds(0, 5, 0);
+        client.recoverLease(primary.filePath);
+        Upload successor = feed.startUpload(source);
+        for (int index = 0; index < 5; index++) {
+            int endOffset = index == 4 ? rest.length : Clips.findFragment(rest, index + 1);
+            successor.writeBytes(
+                    Arrays.copyOfRange(rest, index == 0 ? 0 : Clips.findFragment(rest, index), endOffset), 4.2 + index);
+        }
+        successor.writer.closeAtEnd();
+        return source;
     }
 
     private void putFile(String name, Source source, double modificationSeconds) throws IOException {
