@@ -17,6 +17,8 @@ import io.leasefs.protocol.CaptureTime;
 import io.leasefs.protocol.error.NotFoundException;
 import io.leasefs.testkit.Clips;
 import io.leasefs.testkit.ExpectedFailure;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -123,10 +125,7 @@ class DecodableFootageTest extends FootageTestCase {
     @ParameterizedTest
     @ValueSource(strings = {" -bf 0", "", " -c:v libx265 -x265-params log-level=none:scenecut=0"})
     void keepsFramesOfEncoderThatPausedWithItsTimestamps(String options) throws Exception {
-        Source source = feed.encodeSource(
-                Format.TS,
-                4,
-                " -an -g 100" + options + " -bsf:v setts=pts=PTS+gte(N\\,40)*20/TB:dts=DTS+gte(N\\,40)*20/TB");
+        Source source = encodeWithJump(options);
         Upload upload = feed.startUpload(source);
         upload.writeFrames(0, 40, 0);
         upload.writeFrames(40, 100, 21.6);
@@ -138,8 +137,7 @@ class DecodableFootageTest extends FootageTestCase {
 
     @Test
     void showsNoGapAtJumpOfTimestampsWithShortDelay() throws Exception {
-        Upload upload = feed.startUpload(feed.encodeSource(
-                Format.TS, 4, " -an -bf 0 -g 100 -bsf:v setts=pts=PTS+gte(N\\,40)*30/TB:dts=DTS+gte(N\\,40)*30/TB"));
+        Upload upload = feed.startUpload(encodeWithJump(" -bf 0"));
         upload.writeFrames(0, 40, 0);
         upload.writeFrames(40, 100, 2.3);
         upload.writer.closeAtEnd();
@@ -229,6 +227,19 @@ class DecodableFootageTest extends FootageTestCase {
         assertThatThrownBy(() -> feed.footage.openClip(createRange(0, 200)))
                 .isInstanceOf(UnplayableFootageException.class)
                 .hasMessageContaining("the container changes at 2026-03-01T12:02:00");
+    }
+
+    /** Returns one group of 100 pictures, whose timestamps jump by 20 s before frame 40. */
+    private Source encodeWithJump(String options) throws Exception {
+        Path file = Files.write(
+                directory.resolve("source"),
+                feed.encodeSource(Format.TS, 4, " -an -g 100" + options).bytes());
+        byte[] bytes = Clips.runFfmpeg(
+                "-i " + file + " -c copy -bsf:v setts=pts=PTS+gte(N\\,40)*20/TB:dts=DTS+gte(N\\,40)*20/TB -f mpegts -");
+        assertThat(TestFeed.readPresentationSeconds(
+                        bytes, Clips.findVideoFrames(bytes).get(40)))
+                .isGreaterThan(20);
+        return feed.divideSource(Format.TS, 4, bytes);
     }
 
     private void assertStartsWithVideo(byte[] stream) throws Exception {
