@@ -112,6 +112,10 @@ public enum AlertKind {
             CRITICAL,
             "after a loss of metadata, only the root token is accepted",
             "repeat the lost revocations, then `admin token resume`"),
+    FEEDS_LOST(
+            CRITICAL,
+            "a loss of metadata has removed the named feeds, so their cameras are not recorded",
+            "`feed add` or `feed import` them again, or give them up with `feed rm`"),
     EXPIRY_SUSPENDED(
             WARNING,
             "after a loss of metadata, retention and the trash delete nothing",

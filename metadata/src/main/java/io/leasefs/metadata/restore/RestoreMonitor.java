@@ -72,6 +72,15 @@ public final class RestoreMonitor {
                     "Legal holds, retention periods and restores from the trash that came after the restored state are lost."
                             + " Repeat them, check `leasefs hold ls`, then run `leasefs admin resume-expiry`."));
         }
+        Set<String> lostFeeds = scope.state().getIngestTable().getLostDirectories();
+        if (!lostFeeds.isEmpty()) {
+            status.addAlerts(
+                    createAlert(
+                            AlertKind.FEEDS_LOST,
+                            "%d feeds were added by lost edits, and are no longer recorded: %s."
+                                    .formatted(lostFeeds.size(), joinNames(List.copyOf(lostFeeds))),
+                            "Add each again with `leasefs feed add` or `leasefs feed import`, or give it up with `leasefs feed rm`."));
+        }
         if (scope.state().getMaintenance().getAreTokensSuspended()) {
             status.addAlerts(
                     createAlert(

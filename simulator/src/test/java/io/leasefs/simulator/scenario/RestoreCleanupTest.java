@@ -13,6 +13,7 @@ import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.ObjectAttributes;
 import io.leasefs.protocol.wire.ObjectCreation;
 import io.leasefs.protocol.wire.ObjectEdit;
+import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.SimulatedNode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -93,6 +94,32 @@ class RestoreCleanupTest extends RestoreFixture {
         assertThat(sendRequest(request).getS3Credentials().getSecretAccessKey())
                 .isNotEmpty()
                 .isEqualTo(expectedKey);
+    }
+
+    @Test
+    @ExpectedFailure("a manifest that was replaced after the backup returns without its bytes")
+    void manifestThatWasReplacedAfterBackupIsReadable() throws IOException {
+        startCluster(1, OPTIONS);
+        uploadManifest();
+        runForSeconds(2);
+        ByteString backup = cluster.takeBackup();
+        uploadManifest();
+        runForSeconds(10);
+
+        restoreBackup(backup);
+
+        assertThat(getStatus().getStorage().getMissingChunkCount()).isZero();
+    }
+
+    private void uploadManifest() throws IOException {
+        AsyncWriter manifest = cluster.waitForResult(new ObjectClient(writerClient.getAsyncClient())
+                .startCreation(CreateFile.newBuilder()
+                        .setPath("/index.m3u8")
+                        .setPublishOnClose(true)
+                        .setReplaceManifest(true)
+                        .build()));
+        cluster.waitForResult(manifest.write(ByteBuffer.wrap(cluster.generateBytes(100))));
+        cluster.waitForResult(manifest.close());
     }
 
     private long uploadPart() throws IOException {
