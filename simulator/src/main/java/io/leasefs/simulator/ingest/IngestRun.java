@@ -304,9 +304,14 @@ public final class IngestRun {
                 leader.resumeProcess();
             }
             case ISOLATE_ALL_SERVERS -> {
-                servers.forEach(server -> cluster.isolateNode(server.node));
+                var partitions = servers.stream()
+                        .map(server -> cluster.isolateNode(server.node))
+                        .toList();
                 cluster.runFor(duration);
-                cluster.removePartitions();
+                for (var partition : partitions) {
+                    partition.removePartition();
+                    cluster.runFor(Duration.ofMillis(Math.min(duration.toMillis() / 4, 2000)));
+                }
             }
             default -> {
                 cluster.isolateNode(leader);
