@@ -269,7 +269,8 @@ final class PiecePlanner {
                                         true)
                                 .descendingMap()
                                 .values()),
-                        run -> !run.file().equals(piece.run().file())
+                        run -> (!run.file().equals(piece.run().file())
+                                        || run.startOffset() >= piece.run().endOffset())
                                 && canShareFrames(run, piece.run())
                                 && run.endMillis() < toMillis),
                 MAX_SEARCHED_RUN_COUNT)) {

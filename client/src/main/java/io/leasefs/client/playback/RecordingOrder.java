@@ -78,6 +78,13 @@ final class RecordingOrder {
                 addedCount++;
                 Cut start = junction.get().start();
                 run = run.withKeyFrameStart(start).withClockSteps(1);
+            } else if (latest != null && junction.isPresent() && run.startMillis() < latest.startMillis()) {
+                // It is a copy of a part of the earlier run, so it must not precede that.
+                run = run.withRange(
+                        new Cut(
+                                run.startOffset(),
+                                Math.min(run.endMillis(), latest.startMillis() + Run.JOIN_TOLERANCE_MILLIS)),
+                        run.getEnd());
             }
             if (!run.isEstimated()
                     && (latest == null

@@ -35,9 +35,12 @@ class FootagePropertyTest extends FootageTestCase {
     private NumberedStream stream;
     private RandomFeed model;
 
+    /** The first two have a copy of a run that ends with it or starts before it. */
     static LongStream listSeeds() {
         long firstSeed = Long.getLong("footage.firstSeed", 0);
-        return LongStream.range(firstSeed, firstSeed + Long.getLong("footage.seedCount", 30));
+        return LongStream.concat(
+                LongStream.of(3018, 4256),
+                LongStream.range(firstSeed, firstSeed + Long.getLong("footage.seedCount", 30)));
     }
 
     @ParameterizedTest

@@ -235,6 +235,20 @@ class OverlappingFootageTest extends FootageTestCase {
         return source;
     }
 
+    @Test
+    void endsWithAppendedCopyThatHasMoreFrames() throws Exception {
+        Source source = feed.encodeSource(Format.TS, 4, " -an -bf 0");
+        Upload primary = feed.startUpload(source);
+        primary.writeFrames(0, 85, 0.4);
+        primary.writer.closeAtEnd();
+        Upload successor =
+                feed.new Upload(feed.remuxSource(source, 2), primary.filePath, client.appendFile(primary.filePath));
+        successor.writeFrames(0, 38, 2);
+        successor.writer.closeAtEnd();
+
+        assertThat(decodeClip(0, 20)).isEqualTo(source.frames().subList(0, 88));
+    }
+
     private void putFile(String name, Source source, double modificationSeconds) throws IOException {
         String filePath = feed.path + "/" + name;
         try (LeaseFsOutputStream output = client.createFile(filePath, CreateOptions.DEFAULT.withCreateParents(true))) {
