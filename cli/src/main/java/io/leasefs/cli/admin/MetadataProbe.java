@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.leasefs.cli.common.Deadline;
 import io.leasefs.client.ClientConfig;
+import io.leasefs.protocol.ClusterVersions;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.config.Units;
 import io.leasefs.protocol.error.LeaseFsException;
@@ -112,7 +113,10 @@ public final class MetadataProbe implements AutoCloseable {
         loop.execute(() -> {
             Connection<MetadataRequest> connection =
                     network.connect(Protocols.METADATA, address, loop, new ResponseListener(future));
-            connection.send(request.toBuilder().setToken(token.revealBytes()).build());
+            connection.send(request.toBuilder()
+                    .setToken(token.revealBytes())
+                    .setSupportedVersion(ClusterVersions.CURRENT_VERSION)
+                    .build());
             setTimeout(future, address, timeout);
             future.thenRunAsync(connection::close, loop);
         });
