@@ -49,6 +49,14 @@ final class MountedDisk implements Disk {
 
     @Override
     public DiskFile openFile(String path) throws IOException {
+        if (disk.isReadOnly()) {
+            throw new IOException("disk " + getName() + " is read-only");
+        }
+        return openReadOnlyFile(path);
+    }
+
+    @Override
+    public DiskFile openReadOnlyFile(String path) throws IOException {
         checkUsable();
         disk.checkOpenFault(path);
         return new Handle(path, resolveFile(path));
@@ -217,6 +225,7 @@ final class MountedDisk implements Disk {
         Handle(String path, SimulatedFile file) {
             this.path = path;
             this.file = file;
+            disk.addOpenHandles(1);
         }
 
         @Override
@@ -273,6 +282,7 @@ final class MountedDisk implements Disk {
 
         @Override
         public void close() {
+            disk.addOpenHandles(isClosed ? 0 : -1);
             isClosed = true;
         }
 

@@ -62,6 +62,8 @@ public final class SimulatedDisk {
     private boolean isFull;
     private boolean isFailed;
     private int mountCount;
+    private int openHandleCount;
+    private boolean isReadOnly;
     private long inodeCount;
     private Predicate<String> isUnwritable = _ -> false;
     private Function<String, @Nullable IOException> openFault = _ -> null;
@@ -190,6 +192,16 @@ public final class SimulatedDisk {
         this.isUnwritable = isUnwritable;
     }
 
+    /** Refuses to open existing files for writing. */
+    public void setReadOnly(boolean newIsReadOnly) {
+        isReadOnly = newIsReadOnly;
+    }
+
+    /** Returns the handles that were never closed, including those of ended processes. Each would prevent an unmount. */
+    public int getOpenHandleCount() {
+        return openHandleCount;
+    }
+
     /** Loses power and works again, as a device that is mounted anew. The handles that were open fail from now on. */
     public void remountDisk() {
         scheduler.writeTrace("FAULT remount disk %s", name);
@@ -285,6 +297,14 @@ public final class SimulatedDisk {
 
     public boolean needsReplacement() {
         return isFailed || root.listNames().isEmpty();
+    }
+
+    void addOpenHandles(int count) {
+        openHandleCount += count;
+    }
+
+    boolean isReadOnly() {
+        return isReadOnly;
     }
 
     int getMountCount() {

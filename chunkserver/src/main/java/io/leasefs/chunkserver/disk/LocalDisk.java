@@ -85,6 +85,15 @@ public final class LocalDisk implements Disk {
     }
 
     @Override
+    public DiskFile openReadOnlyFile(String path) throws IOException {
+        try {
+            return new LocalFile(FileChannel.open(rootDirectory.resolve(path), READ));
+        } catch (IOException e) {
+            throw translateOpenException(e);
+        }
+    }
+
+    @Override
     public @Nullable ByteBuf findCachedBytes(String path, long position, int lengthBytes) {
         return mappedFiles.findCachedBytes(path, position, lengthBytes);
     }

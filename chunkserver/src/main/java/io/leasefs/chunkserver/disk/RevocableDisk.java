@@ -65,6 +65,11 @@ public final class RevocableDisk implements Disk {
     }
 
     @Override
+    public DiskFile openReadOnlyFile(String path) throws IOException {
+        return new RevocableFile(runCall(() -> disk.openReadOnlyFile(path)));
+    }
+
+    @Override
     public @Nullable ByteBuf findCachedBytes(String path, long position, int lengthBytes) {
         return isRevoked ? null : disk.findCachedBytes(path, position, lengthBytes);
     }

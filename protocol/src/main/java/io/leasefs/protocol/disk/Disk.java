@@ -30,6 +30,11 @@ public interface Disk {
     /** Opens an existing file for reading and writing. The handle stays valid after a rename or a deletion. */
     DiskFile openFile(String path) throws IOException;
 
+    /** Does what {@link #openFile} does, for reads only. It also works on a file system that errors have made read-only. */
+    default DiskFile openReadOnlyFile(String path) throws IOException {
+        return openFile(path);
+    }
+
     /**
      * Does what {@link #openFile} does, for writes that bypass the page cache where the disk supports that. The
      * handle cannot read, and the position and the total length of each write are multiples of {@link #BLOCK_BYTES}.

@@ -24,7 +24,7 @@ public final class DirectoryMarker {
     /** Never throws {@link NoSuchFileException}, which would mean that a journal is destroyed. */
     public static void checkMarker(Disk disk) throws IOException {
         try {
-            disk.openFile(PATH).close();
+            disk.openReadOnlyFile(PATH).close();
         } catch (NoSuchFileException e) {
             throw new IOException(
                     "journal directory %s is not formatted. Mount its device, or start with --format if that is new"

@@ -310,25 +310,35 @@ public final class Journal {
      */
     CompletableFuture<Boolean> reopenFile() {
         JournalDescriptor expected = describeJournal();
-        return DiskTasks.submitTask(device.readExecutor(), loop, () -> {
-                    JournalReplay replay;
-                    try {
-                        replay = JournalReplay.replayJournal(device.disk(), expected);
-                    } catch (NoSuchFileException _) {
-                        return false;
-                    }
-                    try (RingFile otherRing = replay.ring) {
-                        if (replay.hasReadError) {
-                            throw new IOException("journal " + getName() + " has unreadable blocks");
-                        }
-                        if (!replay.lostRecords.isEmpty() && !hasLostRecords()) {
-                            return false;
-                        }
-                        ring.exchangeHandles(otherRing);
-                        return true;
-                    }
-                })
+        return DiskTasks.submitTask(device.readExecutor(), loop, () -> replaceHandle(expected))
                 .whenComplete((_, error) -> isOffline = error != null);
+    }
+
+    /** Leaves no handle open while no record is readable, because that would prevent an unmount, and a new mount. Blocks. */
+    private boolean replaceHandle(JournalDescriptor expected) throws IOException {
+        RingFile otherRing;
+        try {
+            otherRing = RingFile.openReadOnlyFile(device.disk(), expected);
+        } catch (NoSuchFileException _) {
+            return false;
+        } catch (IOException e) {
+            ring.close();
+            throw e;
+        }
+        try (otherRing) {
+            JournalReplay replay = JournalReplay.replayFile(otherRing, expected);
+            if (!replay.hasReadError && !replay.lostRecords.isEmpty() && !hasLostRecords()) {
+                return false;
+            }
+            ring.exchangeHandles(otherRing);
+            if (replay.hasReadError) {
+                if (replay.replicas.isEmpty()) {
+                    ring.close();
+                }
+                throw new IOException("journal " + getName() + " has unreadable blocks");
+            }
+            return true;
+        }
     }
 
     CompletableFuture<Void> closeFile() {

@@ -60,7 +60,11 @@ final class JournalReplay {
 
     /** The caller closes {@link #ring}. */
     static JournalReplay replayJournal(Disk disk, JournalDescriptor descriptor) throws IOException {
-        var replay = new JournalReplay(RingFile.openFile(disk, descriptor), descriptor);
+        return replayFile(RingFile.openFile(disk, descriptor), descriptor);
+    }
+
+    static JournalReplay replayFile(RingFile ring, JournalDescriptor descriptor) throws IOException {
+        var replay = new JournalReplay(ring, descriptor);
         replay.readBatches();
         return replay;
     }

@@ -113,6 +113,20 @@ final class RingFile implements Closeable {
         }
     }
 
+    /** Opens the file of an external journal that this process has written, and so knows which of its records are durable. */
+    static RingFile openReadOnlyFile(Disk disk, JournalDescriptor descriptor) throws IOException {
+        DirectoryMarker.checkMarker(disk);
+        disk.dropCleanPages(formatPath(descriptor));
+        var ring = new RingFile(disk, descriptor, disk.openReadOnlyFile(formatPath(descriptor)));
+        try {
+            ring.allocatedBytes = ring.file.getSize();
+            return ring;
+        } catch (IOException e) {
+            ring.close();
+            throw e;
+        }
+    }
+
     /** Returns whether the file has never reached {@code address}. */
     boolean isUnwritten(long address) {
         return address % sizeBytes >= allocatedBytes;

@@ -44,6 +44,28 @@ final class JournalReturnTest {
         assertThat(journal.reloadCauses).isEmpty();
     }
 
+    /** The device may also return by itself, with a file system that its errors have made read-only. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void holdsNoFileOfOfflineDevice(boolean returnsReadOnly) throws IOException {
+        UnsealedReplica replica = startStoreWithReplica(1, true);
+        journal.journalDisk.setFailed(true);
+        fixture.scheduler.runFor(Duration.ofSeconds(5));
+
+        assertThat(journal.journalDisk.getOpenHandleCount()).isZero();
+
+        if (returnsReadOnly) {
+            journal.journalDisk.setReadOnly(true);
+            journal.journalDisk.setFailed(false);
+        } else {
+            journal.journalDisk.remountDisk();
+        }
+        fixture.scheduler.runFor(Duration.ofSeconds(15));
+        assertThat(fixture.store.describeJournal().backlogBytes()).isZero();
+        assertThat(verifyRange(replica, 0, FLUSH_BYTES)).isEqualTo(FLUSH_BYTES);
+        assertThat(journal.reloadCauses).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void reloadsDiskWhoseJournalReturnsIncomplete(boolean isWiped) {
