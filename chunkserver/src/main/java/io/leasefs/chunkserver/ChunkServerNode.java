@@ -36,6 +36,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -59,6 +61,7 @@ public final class ChunkServerNode implements AutoCloseable {
     /** Fewer disks do not saturate the server's loop, and a socket loop would only add thread switches. */
     private static final int DISKS_PER_SOCKET_LOOP = 3;
 
+    private static final Duration JOURNAL_LOCK_INTERVAL = Duration.ofMillis(500);
     private static final Duration MIN_START_RETRY_DELAY = Duration.ofMillis(250);
     private static final Duration MAX_START_RETRY_DELAY = Duration.ofSeconds(8);
 
@@ -280,6 +283,11 @@ public final class ChunkServerNode implements AutoCloseable {
             }
             LOG.error("Cannot lock journal directory {}: {}", directory, e.toString());
         }
+        ScheduledExecutorService lockExecutor = Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().name("journal-lock").daemon().factory());
+        resources.register(lockExecutor::close);
+        var _ = lockExecutor.scheduleWithFixedDelay(
+                new JournalLockKeeper(disk)::updateLock, 0, JOURNAL_LOCK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
         return disks;
     }
 

@@ -184,6 +184,10 @@ public final class LocalDisk implements Disk {
         lock = new DirectoryLock(rootDirectory);
     }
 
+    public boolean isLocked() {
+        return lock != null;
+    }
+
     @Override
     public void unlockDirectory() {
         mappedFiles.removeAllMappings();

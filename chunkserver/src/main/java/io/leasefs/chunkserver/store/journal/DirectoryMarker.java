@@ -7,7 +7,7 @@ import java.nio.file.NoSuchFileException;
 
 /** The empty file that distinguishes a formatted {@code journal.directory} from the mount point of an absent device. Methods block. */
 public final class DirectoryMarker {
-    private static final String PATH = "formatted";
+    public static final String PATH = "formatted";
 
     private DirectoryMarker() {}
 

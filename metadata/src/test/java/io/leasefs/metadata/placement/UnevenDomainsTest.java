@@ -1,0 +1,61 @@
+package io.leasefs.metadata.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leasefs.metadata.wire.ChunkServerRecord;
+import io.leasefs.protocol.wire.AllocatePipeline;
+import io.leasefs.testkit.ExpectedFailure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** Correct values of {@code failure.domain} that look like mistakes. */
+class UnevenDomainsTest {
+    @Test
+    void keepsReplicaInSecondSiteWithSameLevels() {
+        assertPipelinesSpanSites("b/hall-1/rack-1", "b/hall-1/rack-2");
+    }
+
+    @Test
+    @ExpectedFailure("the only server of a second site is taken for a typing error")
+    void keepsReplicaInSecondSiteOfOneServer() {
+        assertPipelinesSpanSites("b/hall-1/rack-1");
+    }
+
+    @Test
+    @ExpectedFailure("a site with fewer levels than the largest one counts for no zone")
+    void keepsReplicaInSecondSiteWithoutHalls() {
+        assertPipelinesSpanSites("b/rack-1", "b/rack-2");
+    }
+
+    @Test
+    @ExpectedFailure("once a third of the servers have failure.domain, they must take two replicas of every chunk")
+    void movesNoChunkWhileServersGetTheirDomainsInTurn() {
+        List<FakeServer> servers = FakeServer.createServers(6, index -> (index < 2 ? "rack-" : "chunk-") + (index + 1));
+        var topology = new Topology(servers.stream()
+                .map(server -> ChunkServerRecord.newBuilder()
+                        .setStorageId(server.storageId)
+                        .setName("chunk-" + server.storageId)
+                        .setFailureDomain(server.domain)
+                        .build())
+                .toList());
+
+        assertThat(topology.isConcentrated(servers.subList(1, 4))).isFalse();
+    }
+
+    private static void assertPipelinesSpanSites(String... secondSiteDomains) {
+        List<String> domains =
+                new ArrayList<>(List.of("a/hall-1/rack-1", "a/hall-1/rack-2", "a/hall-2/rack-3", "a/hall-2/rack-4"));
+        domains.addAll(List.of(secondSiteDomains));
+        ReplicaPlacer<FakeServer> placer =
+                FakeServer.createPlacer(FakeServer.createServers(domains.size(), domains::get));
+        var random = new SplittableRandom(1);
+
+        for (int attempt = 0; attempt < 100; attempt++) {
+            assertThat(placer.placePipeline(AllocatePipeline.getDefaultInstance(), 0, random))
+                    .extracting(FakeServer::getZone)
+                    .contains("a", "b");
+        }
+    }
+}
