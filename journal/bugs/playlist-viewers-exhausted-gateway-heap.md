@@ -6,8 +6,9 @@
 
 **Cause.** Each request held all its files, marks and segments, and admission counted only requests.
 
-**Fix.** `Footage` reserves them in the request's `MemoryBudget`: segments by their duration before any mark is read, files by the page, and marks by the batch of 48 chunks.
+**Fix.** `Footage` reserves them in the request's `MemoryBudget`: files by the page, segments and each run's first index by their duration before any read, and other marks by the batch of 48 chunks.
+A first attempt reserved the segments only after the runs were inspected. The gateway survived, but 1,000 inspections at once left every request unanswered for 200 s.
 
-**Cost.** With a heap of 4 GiB, about 35 playlists of a whole day are served at once. Further ones get status 503.
+**Cost.** With a heap of 4 GiB, about 25 playlists of a whole day are served at once. Further ones get status 503.
 
 **Test.** `S3MemoryTest.refusesLongPlaylistWhileOtherRequestsHoldTheMemory`.

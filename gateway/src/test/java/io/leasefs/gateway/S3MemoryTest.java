@@ -69,19 +69,8 @@ class S3MemoryTest extends S3TestCase {
 
     @Test
     void refusesLongPlaylistWhileOtherRequestsHoldTheMemory() throws Exception {
-        byte[] bytes = Clips.runFfmpeg(
-                "-f lavfi -i testsrc2=s=32x32:r=1 -t 3600 -c:v libx264 -preset ultrafast -g 1 -f mpegts -");
-        String path = bucket + "/hour.ts";
-        var now = new AtomicReference<>(Instant.parse("2026-03-01T12:00:00Z"));
-        var writer = new RecordingWriter(gateway.client.createFile(path), _ -> {}, now::get);
-        int startOffset = 0;
-        for (int endOffset : Clips.findVideoFrames(bytes)) {
-            writer.write(ByteBuffer.wrap(bytes, startOffset, endOffset - startOffset));
-            now.set(now.get().plusSeconds(1));
-            startOffset = endOffset;
-        }
-        writer.closeAtEnd();
-        String target = path + "?playlist&from=2026-03-01T12:00:00Z&to=2026-03-01T";
+        String longTarget = recordFile(3600);
+        String shortTarget = recordFile(30);
         List<RawConnection> connections = new ArrayList<>();
         try {
             while (connections.size() < Runtime.getRuntime().maxMemory() / BODY_BYTES / 4) {
@@ -92,18 +81,33 @@ class S3MemoryTest extends S3TestCase {
                 connections.add(gateway.openConnection());
                 sendIncompleteBody(connections.getLast(), BODY_BYTES / 16);
                 assertThat(connections).hasSizeLessThan(500);
-                return gateway.getPath(target + "13:00:00Z").statusCode() == 503;
+                return gateway.getPath(longTarget).statusCode() == 503;
             });
 
-            assertThat(gateway.getPath(target + "12:00:30Z").statusCode()).isEqualTo(200);
+            assertThat(gateway.getPath(shortTarget).statusCode()).isEqualTo(200);
         } finally {
             for (RawConnection connection : connections) {
                 connection.close();
             }
         }
-        waitUntil(
-                "the memory is free",
-                () -> gateway.getPath(target + "13:00:00Z").statusCode() == 200);
+        waitUntil("the memory is free", () -> gateway.getPath(longTarget).statusCode() == 200);
+    }
+
+    /** Records a key frame per second, and returns the target of the file's playlist. */
+    private String recordFile(int seconds) throws Exception {
+        byte[] bytes = Clips.runFfmpeg(
+                "-f lavfi -i testsrc2=s=32x32:r=1 -t " + seconds + " -c:v libx264 -preset ultrafast -g 1 -f mpegts -");
+        String path = bucket + "/" + seconds + ".ts";
+        var now = new AtomicReference<>(Instant.parse("2026-03-01T12:00:00Z"));
+        var writer = new RecordingWriter(gateway.client.createFile(path), _ -> {}, now::get);
+        int startOffset = 0;
+        for (int endOffset : Clips.findVideoFrames(bytes)) {
+            writer.write(ByteBuffer.wrap(bytes, startOffset, endOffset - startOffset));
+            now.set(now.get().plusSeconds(1));
+            startOffset = endOffset;
+        }
+        writer.closeAtEnd();
+        return path + "?playlist&from=2026-03-01T12:00:00Z&to=2026-03-01T13:00:00Z";
     }
 
     private void sendIncompleteBody(RawConnection connection, int sentBytes) throws IOException {

@@ -19,10 +19,19 @@ final class DecodableRuns {
     /** A greater difference between timestamps and capture times is no effect of jitter or interleaving. */
     private static final long MAX_DEVIATION_MILLIS = 1000;
 
+    /** The first read of a run's frames or of its header. */
+    private static final int READ_HEAP_BYTES = 32 << 10;
+
+    private static final long ASSUMED_CHUNK_BYTES = 64 << 20;
+    private static final long ASSUMED_MARK_INTERVAL_MILLIS = 500;
+
     private DecodableRuns() {}
 
     /** Keeps the runs that {@code mustInspect} rejects as they are. */
     static List<Run> trimRuns(List<Run> runs, Predicate<Run> mustInspect) throws IOException {
+        reserveMemory(runs.stream()
+                .filter(run -> !run.isEstimated() && mustInspect.test(run))
+                .toList());
         return Futures.mapInParallel(
                         runs,
                         run -> run.isEstimated() || !mustInspect.test(run)
@@ -31,6 +40,18 @@ final class DecodableRuns {
                 .stream()
                 .flatMap(Optional::stream)
                 .toList();
+    }
+
+    /** A file keeps the marks of the first chunk of each inspected run. The reads of one run count as part of any request. */
+    private static void reserveMemory(List<Run> runs) throws IOException {
+        for (int index = 0; index < runs.size(); index++) {
+            Run run = runs.get(index);
+            double chunkShare =
+                    (double) ASSUMED_CHUNK_BYTES / Math.max(ASSUMED_CHUNK_BYTES, run.endOffset() - run.startOffset());
+            long markCount = (long) (chunkShare * (run.endMillis() - run.startMillis()) / ASSUMED_MARK_INTERVAL_MILLIS);
+            long readBytes = index > 0 && index < Futures.MAX_PENDING_COUNT ? READ_HEAP_BYTES : 0;
+            run.file().reserveMemory(MarkReader.MARK_HEAP_BYTES * markCount + readBytes);
+        }
     }
 
     private static CompletableFuture<Optional<Run>> trimRun(Run run) {

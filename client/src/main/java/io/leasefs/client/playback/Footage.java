@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 
 /**
@@ -112,8 +113,14 @@ public final class Footage {
         if (includesLiveEnd) {
             waitForFlush(range.clampTo(limit).end());
         }
-        try (RunCatalog catalog = loadPlayableRuns(range)) {
-            return divideRuns(catalog, includesLiveEnd);
+        // A request that does not fit is refused before it inspects the runs.
+        var reservedCount = new AtomicLong();
+        RunCatalog.RunFilter filter = runs -> {
+            reservedCount.addAndGet(Segments.reserveSegments(runs, range.clampTo(limit), client.getMemoryBudget()));
+            return trimRuns(runs);
+        };
+        try (RunCatalog catalog = loadRuns(range, false, filter)) {
+            return divideRuns(catalog, includesLiveEnd, reservedCount.get());
         }
     }
 
@@ -126,7 +133,7 @@ public final class Footage {
             var pathsByFileId = new HashMap<Long, String>();
             catalog.getFiles().forEach(file -> pathsByFileId.put(file.getFileId(), file.getPath()));
             return new SegmentUpdate(
-                    divideRuns(catalog, false),
+                    divideRuns(catalog, false, 0),
                     knownSegments.stream()
                             .filter(segment -> !segment.path().equals(pathsByFileId.get(segment.fileId())))
                             .map(Segment::fileId)
@@ -272,7 +279,8 @@ public final class Footage {
         }
     }
 
-    private List<Segment> divideRuns(RunCatalog catalog, boolean includesLiveEnd) throws IOException {
+    private List<Segment> divideRuns(RunCatalog catalog, boolean includesLiveEnd, long reservedCount)
+            throws IOException {
         List<Piece> pieces = planPieces(catalog, catalog.getRange());
         if (Segments.computeDurationMillis(pieces) > MAX_PLAYLIST_DURATION.toMillis()) {
             throw LeaseFsException.create(
@@ -283,7 +291,8 @@ public final class Footage {
         return Segments.dividePieces(
                 pieces,
                 includesLiveEnd || pieces.isEmpty() || !canGrow(pieces.get(pieces.size() - 1), catalog.getRange()),
-                client.getMemoryBudget());
+                client.getMemoryBudget(),
+                reservedCount);
     }
 
     /** A file can be closed inside a group of pictures, which the recorder that takes over then completes with its first flush. */

@@ -9,7 +9,7 @@ import java.util.function.Function;
 
 /** Runs many small reads at once. */
 final class Futures {
-    private static final int MAX_PENDING_COUNT = 48;
+    static final int MAX_PENDING_COUNT = 48;
 
     private Futures() {}
 

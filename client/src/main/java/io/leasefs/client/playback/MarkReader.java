@@ -10,10 +10,7 @@ import java.util.List;
 
 /** Reads all marks of many ranges, with the indexes of their chunks in parallel. */
 final class MarkReader {
-    private static final int MARK_HEAP_BYTES = 64;
-
-    /** The marks of this many chunks are read before their memory is reserved, because their count is unknown. */
-    private static final int BATCH_CHUNK_COUNT = 48;
+    static final int MARK_HEAP_BYTES = 64;
 
     record FileRange(Recording file, long startOffset, long endOffset) {}
 
@@ -36,7 +33,8 @@ final class MarkReader {
             }
             results.add(new ArrayList<>());
         }
-        for (List<Part> batch : Lists.partition(parts, BATCH_CHUNK_COUNT)) {
+        // The count of marks is unknown until they are read, so their memory is reserved after each batch.
+        for (List<Part> batch : Lists.partition(parts, Futures.MAX_PENDING_COUNT)) {
             Iterator<List<CaptureMark>> batchMarks = Futures.mapInParallel(
                             batch,
                             part -> part.range

@@ -21,7 +21,7 @@ final class Segments {
     /** The heap of a segment, with its group, its future and its list entries. */
     private static final int SEGMENT_HEAP_BYTES = 256;
 
-    /** Memory is reserved for segments of this duration before any mark is read, and for further ones after that. */
+    /** Memory is reserved for segments of this duration before any read, and for further ones when they are found. */
     private static final long ASSUMED_DURATION_MILLIS = 1000;
 
     /** The part of {@code piece} from one key frame to the next. */
@@ -29,11 +29,25 @@ final class Segments {
 
     private Segments() {}
 
-    /** @param includesLastGroup whether the frames after the last cut of the last piece form a segment */
-    static List<Segment> dividePieces(List<Piece> pieces, boolean includesLastGroup, MemoryBudget budget)
-            throws IOException {
-        long reservedCount = computeDurationMillis(pieces) / ASSUMED_DURATION_MILLIS + pieces.size();
-        budget.reserveBytes(SEGMENT_HEAP_BYTES * reservedCount);
+    /** Reserves memory for the segments that {@code runs} are assumed to have in {@code range}, and returns their count. */
+    static long reserveSegments(List<Run> runs, TimeRange range, MemoryBudget budget) throws IOException {
+        long durationMillis = runs.stream()
+                .mapToLong(run -> TimeRange.fromMillis(run.startMillis(), Math.max(run.startMillis(), run.endMillis()))
+                        .clampTo(range)
+                        .getDuration()
+                        .toMillis())
+                .sum();
+        long count = Math.min(durationMillis, Footage.MAX_PLAYLIST_DURATION.toMillis()) / ASSUMED_DURATION_MILLIS;
+        budget.reserveBytes(SEGMENT_HEAP_BYTES * count);
+        return count;
+    }
+
+    /**
+     * @param includesLastGroup whether the frames after the last cut of the last piece form a segment
+     * @param reservedCount the count of segments that {@code budget} already covers
+     */
+    static List<Segment> dividePieces(
+            List<Piece> pieces, boolean includesLastGroup, MemoryBudget budget, long reservedCount) throws IOException {
         Futures.mapInParallel(pieces, piece -> piece.run().getContainer());
         Iterator<List<CaptureMark>> marks = MarkReader.readMarks(pieces.stream()
                         .map(piece -> new MarkReader.FileRange(

@@ -5,6 +5,7 @@ import static io.leasefs.gateway.playback.TestFeed.getTime;
 import static io.leasefs.testkit.Conditions.waitUntil;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leasefs.client.playback.Footage;
 import io.leasefs.client.playback.TimeRange;
@@ -18,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -91,6 +93,25 @@ class FollowedFootageTest extends FootageTestCase {
         assertThat(timeline.gaps()).isEmpty();
         assertThat(timeline.spans()).singleElement().matches(Timeline.Span::isLive);
         assertThat(createFootage(60).getTimeline(createRange(10, 16)).gaps()).hasSize(1);
+    }
+
+    @Test
+    void reservesMemoryOfClipAndPlaylistByTheirFiles() throws Exception {
+        for (int index = 0; index < 4; index++) {
+            feed.recordFile(source, 20 * index);
+        }
+        var reservedBytes = new AtomicLong();
+        Footage footage = feed.footage.withMemoryBudget(byteCount -> {
+            if (reservedBytes.addAndGet(byteCount) > 64 << 10) {
+                throw new IOException("the budget is exhausted");
+            }
+        });
+
+        assertThat(footage.listSegments(createRange(0, 12), true)).hasSize(12);
+        reservedBytes.set(0);
+        assertThatThrownBy(() -> footage.listSegments(TimeRange.ALL, true)).hasMessage("the budget is exhausted");
+        reservedBytes.set(0);
+        assertThatThrownBy(() -> readClip(footage, TimeRange.ALL)).hasMessage("the budget is exhausted");
     }
 
     private Footage createFootage(double nowSeconds) throws IOException {
