@@ -168,6 +168,11 @@ final class RequestRouter implements HttpServer.RequestHandler {
             throws IOException {
         if (exchange.hasParameter(PlayerPage.PARAMETER)) {
             PlayerPage.sendFile(exchange, client, path, limit);
+        } else if (!limit.equals(TimeRange.ALL)
+                && exchange.getAllParameters().isEmpty()
+                && exchange.getHeaderList("Accept").contains("text/html")) {
+            exchange.setHeader("Location", "?" + PlayerPage.PARAMETER);
+            exchange.sendEmptyResponse(HttpStatus.FOUND_302);
         } else if (!playback.tryAnswerRequest(exchange, client, path, limit)) {
             downloads.sendPath(exchange, client, path);
         }

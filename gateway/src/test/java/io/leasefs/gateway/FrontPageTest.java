@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.net.UrlEscapers;
 import io.leasefs.http.UrlPaths;
 import io.leasefs.protocol.security.Permission;
+import io.leasefs.testkit.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
@@ -32,6 +33,25 @@ class FrontPageTest extends EmbeddedGatewayTestCase {
 
         assertThat(listDirectories(page)).containsExactly(expectedDirectory);
         assertThat(gateway.getPath(expectedDirectory + "?player").statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    @ExpectedFailure("cameras that record into one directory share a row")
+    void listsEachCameraOfOneDirectory() throws Exception {
+        recordFeed("/flat/1.ts", "/flat/1.ts");
+        recordFeed("/flat/2.ts", "/flat/2.ts");
+
+        assertThat(listDirectories(getPage("?search=/flat/", gateway.token))).hasSize(2);
+    }
+
+    @Test
+    @ExpectedFailure("a feed with a label is linked to the directory of its latest day")
+    void linksLabeledFeedToAllOfItsDays() throws Exception {
+        recordFeed("/hall-camera", "/hall/2027-01-09/a.ts");
+        recordFeed("/hall-camera", "/hall/2027-01-10/a.ts");
+
+        assertThat(listDirectories(getPage("?search=hall-camera", gateway.token)))
+                .containsExactly("/hall");
     }
 
     @Test

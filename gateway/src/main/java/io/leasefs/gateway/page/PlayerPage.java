@@ -1,5 +1,7 @@
 package io.leasefs.gateway.page;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.hash.Hashing;
 import com.google.common.io.Resources;
 import io.leasefs.client.LeaseFsClient;
@@ -43,6 +45,11 @@ public final class PlayerPage {
             var _ = client.getStatus(path);
         }
         byte[] body = Resources.toByteArray(Resources.getResource(PlayerPage.class, file.resourceName()));
+        if (name.isEmpty() && limit.hasStart()) {
+            body = new String(body, UTF_8)
+                    .replace("<html ", "<html data-has-range ")
+                    .getBytes(UTF_8);
+        }
         exchange.setHeader("Cache-Control", "private, no-cache");
         exchange.setHeader("Content-Security-Policy", SECURITY_POLICY);
         var validators = new Validators("\"" + Hashing.murmur3_128().hashBytes(body) + "\"", null);

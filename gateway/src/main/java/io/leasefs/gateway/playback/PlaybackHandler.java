@@ -125,7 +125,7 @@ public final class PlaybackHandler {
             throws IOException {
         var refusal = new HttpStatusException(
                 HttpStatus.FORBIDDEN_403,
-                "this link covers only the footage of " + limit + "; add ?timeline, ?clip or ?playlist");
+                "this link covers only the footage of " + limit + "; add ?player, ?timeline, ?clip or ?playlist");
         Matcher range = BOUNDED_RANGE.matcher(exchange.getRangeHeader());
         if (!range.matches() || !exchange.getAllParameters().isEmpty()) {
             throw refusal;

@@ -5,6 +5,7 @@
 
 const HOUR_MILLIS = 3_600_000;
 const REFRESH_MILLIS = 5_000;
+const RETRY_MILLIS = 2_000;
 const MAX_LISTED_GAPS = 1000;
 /** A playlist that starts this long after a key frame's time has nothing from before that frame. */
 const KEY_FRAME_MARGIN_MILLIS = 100;
@@ -29,10 +30,21 @@ const formatLocalTime = (time) => new Date(time - new Date(time).getTimezoneOffs
 /** @param {number} time */
 const formatTimeOfDay = (time) => formatLocalTime(time).slice(11);
 /** @param {number} time */
-const formatDateTime = (time) => formatLocalTime(time).replace("T", " ");
+const formatDateTime = (time) => formatLocalTime(time).replace("T", " ") + (listInstants(formatLocalTime(time))[1] <= time ? " (second time)" : "");
 /** @param {number} millis */
 const formatDuration = (millis) =>
   millis < 60_000 ? `${(millis / 1000).toFixed(1)} s` : millis < HOUR_MILLIS ? `${(millis / 60_000).toFixed(1)} min` : `${(millis / HOUR_MILLIS).toFixed(1)} h`;
+
+/** @param {string} localTime @returns {number[]} two times if the end of daylight saving time repeats it, and else one */
+function listInstants(localTime) {
+  const first = new Date(localTime).getTime();
+  const repeatedMillis = (new Date(first + 3 * HOUR_MILLIS).getTimezoneOffset() - new Date(first).getTimezoneOffset()) * 60_000;
+  return repeatedMillis > 0 && formatLocalTime(first + repeatedMillis) === formatLocalTime(first) ? [first, first + repeatedMillis] : [first];
+}
+
+/** @param {string} localTime @param {number} referenceTime @returns {number} its occurrence that is nearest to `referenceTime` */
+const parseLocalTime = (localTime, referenceTime) =>
+  listInstants(localTime).sort((first, second) => Math.abs(first - referenceTime) - Math.abs(second - referenceTime))[0];
 
 /** @param {string} operation @param {?number} from @param {?number} to */
 function createUrl(operation, from, to) {
@@ -44,7 +56,7 @@ function createUrl(operation, from, to) {
 async function fetchResponse(url, options) {
   const response = await fetch(url, options);
   if (!response.ok) {
-    throw new Error((await response.text()) || `status ${response.status}`);
+    throw Object.assign(new Error((await response.text()) || `status ${response.status}`), { status: response.status });
   }
   return response;
 }
@@ -63,6 +75,18 @@ function showMessage(text) {
 
 /** @param {Error} error */
 const showError = (error) => showMessage(`Error: ${error.message}`);
+
+/**
+ * Shows the error of a playback. After one of the network or the cluster, calls `retry` unless another playback starts first.
+ * @param {Error & {status?: number}} error @param {() => void} retry
+ */
+function handleFailure(error, retry) {
+  showError(error);
+  const requestNumber = playRequestCount;
+  if (!error.status || error.status >= 500) {
+    setTimeout(() => requestNumber === playRequestCount && retry(), RETRY_MILLIS);
+  }
+}
 
 /** @param {number} time @param {number} dayOffset @returns {number} a local midnight */
 function getDayStart(time, dayOffset) {
@@ -161,10 +185,13 @@ async function playFrom(time) {
   const requestNumber = playRequestCount;
   selectTime(time);
   history.replaceState(null, "", `?player#${new Date(time).toISOString()}`);
-  const [span] = (await fetchTimeline(time, time + 24 * HOUR_MILLIS)).spans;
-  if (requestNumber !== playRequestCount) {
+  const timeline = await fetchTimeline(time, time + 24 * HOUR_MILLIS).catch(
+    (error) => requestNumber === playRequestCount && handleFailure(error, () => playFrom(time)),
+  );
+  if (!timeline || requestNumber !== playRequestCount) {
     return;
   }
+  const [span] = timeline.spans;
   if (!span) {
     showMessage(`No footage in the 24 hours from ${formatDateTime(time)}.`);
     return;
@@ -176,9 +203,13 @@ async function playFrom(time) {
 
 async function continuePlayback() {
   const [endedPlayer, time] = [player, playlistEnd];
-  const hasMore = time !== null && (await fetchTimeline(time, time + 24 * HOUR_MILLIS)).spans.length > 0;
-  if (endedPlayer && endedPlayer === player) {
-    return hasMore ? playFrom(time) : showMessage("End of the footage.");
+  try {
+    const hasMore = time !== null && (await fetchTimeline(time, time + 24 * HOUR_MILLIS)).spans.length > 0;
+    if (endedPlayer && endedPlayer === player) {
+      return hasMore ? playFrom(time) : showMessage("End of the footage.");
+    }
+  } catch (error) {
+    return endedPlayer === player && handleFailure(error, continuePlayback);
   }
 }
 
@@ -186,8 +217,29 @@ function playLive() {
   stopPlayback();
   selectTime(Date.now());
   history.replaceState(null, "", "?player");
-  showMessage("Live");
-  loadPlaylist(null, null);
+  followLiveState(playRequestCount);
+}
+
+/** Until another playback starts, says whether the feed is live, and plays it whenever it is. @param {number} requestNumber */
+async function followLiveState(requestNumber) {
+  try {
+    const { spans, gaps } = await fetchTimeline(Date.now() - HOUR_MILLIS, null);
+    if (requestNumber !== playRequestCount) {
+      return;
+    }
+    const lastSpan = spans.at(-1);
+    // The file of a silent camera stays open.
+    const isLive = lastSpan?.live && !gaps.some((gap) => gap.start >= lastSpan.end);
+    showMessage(isLive ? "Live" : `Not live${lastSpan ? ` since ${formatDateTime(lastSpan.end)}` : ""}. Playback starts when footage arrives.`);
+    if (lastSpan?.live && !player) {
+      loadPlaylist(null, null);
+    }
+  } catch (error) {
+    if (requestNumber === playRequestCount) {
+      showError(error);
+    }
+  }
+  setTimeout(() => requestNumber === playRequestCount && followLiveState(requestNumber), RETRY_MILLIS);
 }
 
 /**
@@ -242,7 +294,19 @@ function loadPlaylist(from, to) {
   });
   hls.on(Hls.Events.ERROR, (_, event) => {
     if (event.fatal && hls === player) {
-      showError(new Error(event.networkDetails?.responseType === "text" && event.networkDetails.responseText || event.error.message));
+      const error = new Error((event.networkDetails?.responseType === "text" && event.networkDetails.responseText) || event.error.message);
+      const status = event.networkDetails?.status;
+      const time = hls.playingDate?.getTime() ?? from;
+      // Ends followLiveState, which would replace the message.
+      playRequestCount++;
+      if (event.type !== Hls.ErrorTypes.NETWORK_ERROR) {
+        showError(error);
+      } else if (from === null) {
+        // A live playlist without footage has status 404.
+        handleFailure(Object.assign(error, { status: status === 404 ? 0 : status }), playLive);
+      } else {
+        handleFailure(Object.assign(error, { status }), () => playFrom(time));
+      }
     }
   });
   hls.loadSource(url);
@@ -250,7 +314,7 @@ function loadPlaylist(from, to) {
 }
 
 async function downloadClip() {
-  const [from, to] = ["clip-from", "clip-to"].map((id) => new Date(getElement(id).value).getTime());
+  const [from, to] = ["clip-from", "clip-to"].map(getElement).map((input) => parseLocalTime(input.value, Number(input.dataset.markedTime ?? selectedTime)));
   const url = createUrl("clip", from, to);
   // A GET, because the response to a HEAD has no error text. Only its headers are read.
   const controller = new AbortController();
@@ -280,7 +344,13 @@ function showDay(dayStart) {
   selectTime(dayStart);
 }
 
-/** Plays from the time in the URL's fragment, or else live, or else the latest footage. */
+/** @param {string} id the input that gets the playback time */
+function markTime(id) {
+  getElement(id).value = formatLocalTime(selectedTime);
+  getElement(id).dataset.markedTime = selectedTime;
+}
+
+/** Plays from the time in the URL's fragment, or else live, or else from the start of a link's range, or else the latest footage. */
 async function startPage() {
   const time = Date.parse(decodeURIComponent(location.hash.slice(1)));
   if (!Number.isNaN(time)) {
@@ -288,14 +358,15 @@ async function startPage() {
   }
   const requestNumber = playRequestCount;
   const isLive = (await fetchTimeline(Date.now() - HOUR_MILLIS, null)).spans.at(-1)?.live;
-  const lastSpan = isLive ? undefined : (await fetchTimeline(null, null)).spans.at(-1);
+  const spans = isLive ? [] : (await fetchTimeline(null, null)).spans;
+  const lastSpan = spans.at(-1);
   if (requestNumber !== playRequestCount) {
     return;
   }
   if (isLive) {
     playLive();
   } else if (lastSpan) {
-    await playFrom(Math.max(lastSpan.start, lastSpan.end - HOUR_MILLIS));
+    await playFrom("hasRange" in document.documentElement.dataset ? spans[0].start : Math.max(lastSpan.start, lastSpan.end - HOUR_MILLIS));
   } else {
     selectTime(Date.now());
     showMessage("No footage.");
@@ -312,14 +383,14 @@ video.ontimeupdate = video.onloadeddata = () => {
   }
 };
 video.onended = () => continuePlayback().catch(showError);
-handleSubmit("seek", () => playFrom(new Date(`${getElement("day").value}T${getElement("time").value}`).getTime()).catch(showError));
+handleSubmit("seek", () => playFrom(parseLocalTime(`${getElement("day").value}T${getElement("time").value}`, selectedTime)).catch(showError));
 handleSubmit("clip", () => downloadClip().catch((error) => (getElement("clip-result").textContent = `Error: ${error.message}`)));
 getElement("live").onclick = playLive;
 getElement("previous-day").onclick = () => showDay(getDayStart(day.start, -1));
 getElement("next-day").onclick = () => showDay(day.end);
 getElement("day").onchange = ({ target }) => target.value && showDay(new Date(`${target.value}T00:00`).getTime());
-getElement("mark-from").onclick = () => (getElement("clip-from").value = formatLocalTime(selectedTime));
-getElement("mark-to").onclick = () => (getElement("clip-to").value = formatLocalTime(selectedTime));
+getElement("mark-from").onclick = () => markTime("clip-from");
+getElement("mark-to").onclick = () => markTime("clip-to");
 getElement("zone").textContent = Intl.DateTimeFormat().resolvedOptions().timeZone;
 document.title = document.querySelector("h1").textContent = decodeURIComponent(location.pathname.replace(/^.*?\/(files|links\/[^/]+)(?=\/|$)/, "")) || "/";
 window.onhashchange = () => startPage().catch(showError);

@@ -189,6 +189,84 @@ class PlayerPageTest {
     }
 
     @Test
+    void linkWithTimeRangeOpensItsPageAtItsStart() throws Exception {
+        feed.recordFile(feed.encodeSource(Format.TS, 10, ""), 0);
+        feed.recordFile(feed.encodeSource(Format.TS, 10, ""), 7200);
+        byte[] response = gateway.getPath(
+                        "%s?link=1h&from=%s&to=%s".formatted(feed.path, TestFeed.getTime(5), TestFeed.getTime(7205)))
+                .body();
+
+        browser.openUrl(gateway.getScheme()
+                + gateway.address
+                + new ObjectMapper().readTree(response).get("link").asText());
+
+        assertThat(browser.evaluateExpression("location.search")).isEqualTo("?player");
+        waitUntil("playback has started", () -> browser.evaluateCondition("location.hash != ''"));
+        // Playback continues after the gap by itself, but only from the first footage does it announce that.
+        browser.waitForText("#message", "^(End of the footage.|No footage at .*)$");
+        assertThat(browser.evaluateExpression(
+                        "performance.getEntriesByType('resource').map(entry => entry.name).join()"))
+                .contains("playlist&decoder-reset&from=2026-03-01T12:00:05");
+
+        browser.clickElement("#live");
+        browser.waitForText("#message", "^Not live");
+    }
+
+    @Test
+    void resumesAfterOutageOfTheNetwork() throws Exception {
+        feed.recordFile(feed.encodeSource(Format.TS, 3, ""), 0);
+        browser.openUrl(gateway.getFileUrl(feed.path) + "?player");
+        browser.waitForText("#message", "^End of the footage.$");
+        try {
+            browser.setOffline(true);
+            browser.evaluateExpression(
+                    "(stopPlayback(), loadPlaylist(%d, null))".formatted(TestFeed.START.toEpochMilli()));
+            browser.waitForText("#message", "^Error");
+        } finally {
+            browser.setOffline(false);
+        }
+
+        browser.waitForText("#message", "^End of the footage.$");
+    }
+
+    @Test
+    void saysThatStoppedFeedIsNotLiveAndStartsWithIt() throws Exception {
+        feed.recordFile(feed.encodeSource(Format.TS, 2, ""), 0);
+        TestFeed.Upload upload = feed.startUpload(feed.encodeSource(Format.TS, 10, " -s 160x120"));
+        browser.openUrl(gateway.getFileUrl(feed.path) + "?player");
+        browser.waitForText("#message", "^End of the footage.$");
+
+        browser.clickElement("#live");
+
+        browser.waitForText("#message", "^(Not live|Error)");
+        assertThat(browser.getTexts("#message").getFirst()).startsWith("Not live");
+        upload.writeSeconds(0, 10, Math.floor(TestFeed.getSeconds(Instant.now())) - 10);
+        waitUntil("the new file is shown", () -> browser.evaluateCondition(VIDEO + ".videoWidth == 160"));
+        upload.writer.closeAtEnd();
+    }
+
+    @Test
+    void marksTheSecondOfTwoEqualLocalTimes() throws Exception {
+        Instant time = Instant.parse("2026-10-25T01:30:00Z");
+        feed.recordFile(feed.encodeSource(Format.TS, 3, ""), TestFeed.getSeconds(time));
+        browser.setDownloadDirectory(Files.createDirectory(directory.resolve("downloads")));
+        try {
+            browser.setTimeZone("Europe/Berlin");
+            browser.openUrl(gateway.getFileUrl(feed.path) + "?player");
+            browser.waitForText("#message", "^End of the footage.$");
+            browser.clickElement("#mark-to");
+            setValue("clip-from", "2026-10-25T02:30:00");
+
+            browser.clickElement("#download");
+
+            browser.waitForText("#clip-result", ".");
+            assertThat(browser.getTexts("#clip-result").getFirst()).startsWith("2026-10-25 02:30:00 (second time) to");
+        } finally {
+            browser.setTimeZone("Asia/Kolkata");
+        }
+    }
+
+    @Test
     void showsWhyMatroskaDoesNotPlay() throws Exception {
         feed.recordFile(feed.encodeSource(Format.MKV, 3, ""), 0);
 
