@@ -14,19 +14,24 @@ import io.leasefs.cli.cluster.LocalCluster;
 import io.leasefs.cli.cluster.LocalNode;
 import io.leasefs.client.CreateOptions;
 import io.leasefs.client.LeaseFsOutputStream;
+import io.leasefs.protocol.ClusterVersions;
 import io.leasefs.protocol.wire.Alert;
 import io.leasefs.testkit.SeededContent;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.module.ModuleDescriptor.Version;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 /**
  * The upgrade procedure of docs/guides/upgrade.md, over TLS and under recordings that are never reopened. The servers and
  * one recorder start from the unpacked release archive that {@code -Dleasefs.previous.home} names. Without that
- * property they start from this build, and the procedure is a rolling restart.
+ * property they start from this build, and the procedure is a rolling restart. A release that supports the current cluster
+ * version needs no finalization, and its clients keep working.
  */
 class RollingUpgradeTest {
     private static final String PREVIOUS_HOME = System.getProperty("leasefs.previous.home", "");
@@ -39,9 +44,12 @@ class RollingUpgradeTest {
     private TestCluster cluster;
     private LocalCluster nodes;
     private List<Feed> feeds;
+    private boolean needsFinalization;
 
     @Test
     void upgradesMetadataServersAndThenEachFailureDomain() throws Exception {
+        needsFinalization = !PREVIOUS_HOME.isEmpty()
+                && readPreviousVersion().compareTo(Version.parse(ClusterVersions.CURRENT_RELEASE)) < 0;
         nodes = LocalCluster.createTemporary(
                 Path.of(System.getProperty("java.io.tmpdir")),
                 ClusterSettings.DEFAULT.withChunkSizeBytes(1 << 20).withTls(true));
@@ -101,14 +109,14 @@ class RollingUpgradeTest {
     }
 
     private void assertFinalizationIsRefused(String reason) throws Exception {
-        if (!PREVIOUS_HOME.isEmpty()) {
+        if (needsFinalization) {
             cluster.commands().runCommand("admin", "finalize-upgrade").assertFailure(reason);
         }
     }
 
     /** The stream keeps its packet version, and the appended bytes have the new one. */
     private void finalizeUpgrade() throws Exception {
-        assertThat(listAlertKinds().contains("upgrade_not_finalized")).isEqualTo(!PREVIOUS_HOME.isEmpty());
+        assertThat(listAlertKinds().contains("upgrade_not_finalized")).isEqualTo(needsFinalization);
         waitUntil(
                 "every session has renewed or ended",
                 () -> cluster.commands().runCommand("admin", "finalize-upgrade").exitCode() == 0);
@@ -118,7 +126,7 @@ class RollingUpgradeTest {
             stream.write(CLOSED_CONTENT.generateBytes(5 << 20, BLOCK_BYTES));
         }
         assertThat(cluster.verifyFile("/closed", CLOSED_CONTENT)).isEqualTo((5 << 20) + BLOCK_BYTES);
-        if (!PREVIOUS_HOME.isEmpty()) {
+        if (needsFinalization) {
             for (String command : List.of("cat", "record")) {
                 Process client = createPreviousClient(command, "/closed")
                         .redirectErrorStream(true)
@@ -128,6 +136,13 @@ class RollingUpgradeTest {
                         .contains("this client is too old");
                 assertThat(client.waitFor()).isOne();
             }
+        } else {
+            Process client = createPreviousClient("cat", "/closed")
+                    .redirectError(ProcessBuilder.Redirect.INHERIT)
+                    .start();
+            assertThat(client.getInputStream().readAllBytes())
+                    .isEqualTo(CLOSED_CONTENT.generateBytes(0, (5 << 20) + BLOCK_BYTES));
+            assertThat(client.waitFor()).isZero();
         }
     }
 
@@ -156,6 +171,12 @@ class RollingUpgradeTest {
         }
         nodes.startNodes(nodes.getMetadataServers());
         nodes.startNodes(nodes.getChunkServers());
+    }
+
+    private static Version readPreviousVersion() throws IOException {
+        Matcher matcher = Pattern.compile("leasefs-protocol-([^/]+)\\.jar").matcher(listPreviousJars());
+        assertThat(matcher.find()).as("%s has a protocol jar", PREVIOUS_HOME).isTrue();
+        return Version.parse(matcher.group(1));
     }
 
     private static String listPreviousJars() throws IOException {
@@ -197,8 +218,7 @@ class RollingUpgradeTest {
         // Each mix of releases must work under a leader of the new one too.
         runAdmin("transfer-leadership", server.getAddress());
         cluster.writeFile("/after-" + server.getName(), CLOSED_CONTENT, BLOCK_BYTES);
-        if (!PREVIOUS_HOME.isEmpty()
-                && !server.equals(nodes.getMetadataServers().getLast())) {
+        if (!server.equals(nodes.getMetadataServers().getLast())) {
             assertFinalizationIsRefused("A metadata server runs an earlier release");
         }
     }
