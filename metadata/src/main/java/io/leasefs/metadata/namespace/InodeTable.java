@@ -26,6 +26,8 @@ final class InodeTable {
     private static final int PAGE_SIZE = 1 << PAGE_SHIFT;
     private static final long PAGE_BYTES = 320;
     private static final long CHUNK_BYTES = 12;
+    private static final long VERSION_RUN_BYTES = 16;
+    private static final long BYTE_STRING_BYTES = 40;
     private static final long OPEN_CHUNK_BYTES = 160;
     private static final long OBJECT_RECORD_BYTES = 100;
 
@@ -58,7 +60,7 @@ final class InodeTable {
         long linkBytes = Namespace.estimateHeapBytes(1, Utf8.encodedLength(inode.name()));
         return switch (inode) {
             case FileInode file ->
-                linkBytes + CHUNK_BYTES * file.chunkCount() + estimateLeaseBytes(file) + estimatePublicationBytes(file);
+                linkBytes + estimateContentBytes(file) + estimateLeaseBytes(file) + estimatePublicationBytes(file);
             case DirectoryInode directory ->
                 linkBytes + (directory.attributes().hasMultipartUpload() ? estimateUploadBytes(directory) : 0);
             case TrashEntry _ -> TrashEntry.HEAP_BYTES;
@@ -71,6 +73,14 @@ final class InodeTable {
                 + PENDING_SUM_BYTES * CharMatcher.is('/').countIn(upload.name())
                 + ObjectEditor.estimateHeapBytes(
                         MultipartUploads.getRecord(upload).getAttributes());
+    }
+
+    /** {@link Namespace#estimateHeapBytes} covers the first version and a packed capture run. */
+    private static long estimateContentBytes(FileInode file) {
+        int captureBytes = file.encodedCaptureRuns().size();
+        return CHUNK_BYTES * file.chunkCount()
+                + VERSION_RUN_BYTES * Math.max(0, file.extents().getVersionRunCount() - 1)
+                + (captureBytes == 0 ? 0 : BYTE_STRING_BYTES + captureBytes);
     }
 
     private static long estimateLeaseBytes(FileInode file) {

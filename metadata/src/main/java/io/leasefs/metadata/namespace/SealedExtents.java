@@ -53,6 +53,11 @@ public final class SealedExtents {
         return count;
     }
 
+    /** Each append and each recovery can add a run. */
+    int getVersionRunCount() {
+        return versionRuns.length / 2;
+    }
+
     /** Returns the end of the last extent. */
     public long getLength() {
         return getStartOffset(count);

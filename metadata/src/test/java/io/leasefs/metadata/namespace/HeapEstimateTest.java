@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.leasefs.metadata.wire.ChangeLogRecord;
+import io.leasefs.protocol.CaptureRuns;
 import io.leasefs.protocol.wire.ChangeFeeds;
 import io.leasefs.protocol.wire.ClaimFeed;
 import io.leasefs.protocol.wire.Delete;
@@ -17,6 +18,7 @@ import io.leasefs.protocol.wire.MakeDirectory;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.ObjectAttributes;
 import io.leasefs.protocol.wire.ObjectEdit;
+import io.leasefs.protocol.wire.SealChunks;
 import io.leasefs.protocol.wire.SetHold;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -40,6 +42,8 @@ class HeapEstimateTest {
     enum Growth {
         DEEP_DIRECTORIES,
         CLOSED_FILES,
+        FILES_WITH_CAPTURE_RUNS,
+        APPENDED_FILES,
         OPEN_FILES,
         HOLDS,
         DELETED_FILES_WITH_LONG_PATHS,
@@ -92,6 +96,8 @@ class HeapEstimateTest {
         switch (growth) {
             case DEEP_DIRECTORIES -> makeDirectory("/" + index + DEEP_PATH);
             case CLOSED_FILES -> driver.closeFile(driver.createFile("/" + index + "映".repeat(80), 0), 0);
+            case FILES_WITH_CAPTURE_RUNS -> createFileWithCaptureRuns("/" + index);
+            case APPENDED_FILES -> createAppendedFile("/" + index);
             case OPEN_FILES -> driver.createFile("/" + index, 4);
             case HOLDS -> {
                 makeDirectory("/" + index + "/a");
@@ -117,6 +123,37 @@ class HeapEstimateTest {
                                 .addFeeds(FeedDefinition.newBuilder()
                                         .setDirectory("/" + index)
                                         .setSource(ByteString.copyFromUtf8("rtsp://camera/" + "a".repeat(400))))));
+        }
+    }
+
+    private void createFileWithCaptureRuns(String path) throws IOException {
+        int runCount = CaptureRuns.MAX_LOGGED_RUN_COUNT;
+        SealChunks.Builder close = SealChunks.newBuilder()
+                .setLease(driver.createFile(path, 1))
+                .setFlushPoint(runCount)
+                .addSeals(StateDriver.createSeal(0, 0, runCount));
+        for (int offset = 0; offset < runCount; offset++) {
+            close.addCaptureRunsBuilder()
+                    .setStartOffset(offset)
+                    .setEndOffset(offset + 1)
+                    .setStartMillis(1L << 42)
+                    .setEndMillis(1L << 43);
+        }
+        applyRequest(EditRequest.newBuilder().setClose(close));
+    }
+
+    /** Each chunk has the version of another lease. */
+    private void createAppendedFile(String path) throws IOException {
+        driver.closeFile(driver.createFile(path, 0), 0);
+        for (int index = 0; index < 40; index++) {
+            FileLease lease = applyRequest(EditRequest.newBuilder().setAppendPath(path))
+                    .getEditResult()
+                    .getLease()
+                    .getLease();
+            driver.addChunk(lease, index);
+            assertThat(driver.closeFile(lease, index + 1, StateDriver.createSeal(index, index, index + 1))
+                            .hasFailure())
+                    .isFalse();
         }
     }
 
