@@ -1,0 +1,42 @@
+package io.leasefs.benchmarks.aging;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leasefs.testkit.ExpectedFailure;
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** Slow feeds write at most 25 MB/s to one modelled hard disk without an SSD, in simulated time. */
+class ManyOpenReplicasTest {
+    private static final Duration START_TIME_TARGET = Duration.ofSeconds(5);
+
+    @Test
+    @ExpectedFailure("a start reads and verifies every open replica")
+    void storeStartsWithinItsTargetAfterCrash() throws IOException {
+        ModelledServer server = ModelledServer.formatServer(24_000_000_000_000L, 1);
+        server.disk().setKeptContent(SparseDisk.KeptContent.ALL);
+        var feeds = new ModelledFeeds(server, 64 << 20, (_, _) -> {});
+        feeds.enableChecksums();
+        feeds.startEqualFeeds(100, 128 << 10);
+        server.loop().runFor(Duration.ofSeconds(150));
+
+        ModelledServer restartedServer = ModelledServer.attachDisk(server.disk(), 2);
+        server.disk().setCachingReads(true);
+        long startReadBytes = server.disk().getReadBytes();
+        restartedServer.loop().waitFor(restartedServer.store().loadReplicas());
+
+        assertThat(Duration.ofNanos(restartedServer.loop().getNanoTime()))
+                .as("the disk time of a start that read %d bytes", server.disk().getReadBytes() - startReadBytes)
+                .isLessThanOrEqualTo(START_TIME_TARGET);
+    }
+
+    @Test
+    @ExpectedFailure("the syncs of 1,000 replicas free the journal more slowly than their feeds fill it")
+    void journalDoesNotFill() throws IOException {
+        assertThat(new DensityBenchmark(1000, 24 << 10, Duration.ofMinutes(15), true, 1)
+                        .runBenchmark()
+                        .errors())
+                .isEmpty();
+    }
+}

@@ -1,0 +1,118 @@
+package io.leasefs.client.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leasefs.client.read.AsyncReader;
+import io.leasefs.client.simulation.SimulatedClientFixture;
+import io.leasefs.testkit.ExpectedFailure;
+import io.leasefs.testkit.SimulatedNode;
+import io.leasefs.testkit.servers.ClusterOptions;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Feeds and followers during 120 s without a leader. Rates are divided by 1,024, as the fixture's chunk size is. */
+class ReserveCapacityTest extends SimulatedClientFixture {
+    /** Corresponds to 40 Mbit/s. */
+    private static final int FLUSH_BYTES = 5_000_000 / 1024;
+
+    private static final int OUTAGE_SECONDS = 120;
+
+    ReserveCapacityTest() {
+        super(ClusterOptions.DEFAULT.withServerCounts(3, 9));
+    }
+
+    @AfterEach
+    void resumeMetadataServers() {
+        cluster.getMetadataServers().forEach(SimulatedNode::resumeProcess);
+    }
+
+    @Test
+    void steadyFeedAndItsFollowerOutlastOutage() throws IOException {
+        AsyncWriter writer = startRecording(writerClient, PATH);
+        recordFeed(writer, FLUSH_BYTES, 30);
+        AsyncReader follower = openFollower();
+        follower.waitForData(writer.getPosition());
+        recordFeed(writer, FLUSH_BYTES, 1);
+
+        pauseMetadataServers();
+
+        assertFollowerSeesEveryFlush(writer, follower);
+    }
+
+    @Test
+    @ExpectedFailure("a file that is opened ahead has only the minimum of reserves, whatever the rate of its feed")
+    void fileThatWasOpenedAheadOutlastsOutage() throws IOException {
+        AsyncWriter writer = startRecording(writerClient, PATH);
+        recordFeed(writer, FLUSH_BYTES, 30);
+        AsyncWriter nextWriter = writerClient.createFile(PATH + ".next").getAsyncWriter();
+        cluster.waitForResult(nextWriter.reserveChunks());
+        recordFeed(writer, FLUSH_BYTES, 5);
+
+        pauseMetadataServers();
+        recordFeed(writer, FLUSH_BYTES, 2);
+        writer.close();
+
+        recordFeed(nextWriter, FLUSH_BYTES, OUTAGE_SECONDS - 2);
+    }
+
+    @Test
+    @ExpectedFailure("reserves cover only the mean rate of the last 20 s")
+    void feedWhoseRateRisesOutlastsOutage() throws IOException {
+        AsyncWriter writer = startRecording(writerClient, PATH);
+        recordFeed(writer, FLUSH_BYTES / 10, 30);
+
+        pauseMetadataServers();
+
+        recordFeed(writer, FLUSH_BYTES, OUTAGE_SECONDS);
+    }
+
+    @Test
+    @ExpectedFailure("a follower does not learn of the reserves that were logged after its last chunk list")
+    void followerOutlastsOutageThatFollowsLoggingOfReserves() throws IOException {
+        AsyncWriter writer = startRecording(writerClient, PATH);
+        cluster.runFor(Duration.ofMillis(800));
+        AsyncReader follower = openFollower();
+        cluster.waitForResult(follower.waitForData(0));
+        CompletableFuture<Long> length = follower.waitForData(writer.getPosition());
+        cluster.runFor(Duration.ofMillis(100));
+        // The second flush gives the writer its rate, for which it logs reserves within the follower's list interval.
+        flushNext(writer, FLUSH_BYTES);
+        cluster.waitForResult(length);
+        cluster.runFor(Duration.ofMillis(500));
+
+        pauseMetadataServers();
+
+        assertFollowerSeesEveryFlush(writer, follower);
+    }
+
+    private AsyncReader openFollower() throws IOException {
+        return cluster.waitForResult(readerClient.getAsyncClient().openFile(PATH));
+    }
+
+    private void pauseMetadataServers() {
+        cluster.getMetadataServers().forEach(SimulatedNode::pauseProcess);
+    }
+
+    private void assertFollowerSeesEveryFlush(AsyncWriter writer, AsyncReader follower) throws IOException {
+        for (int second = 0; second < OUTAGE_SECONDS; second++) {
+            CompletableFuture<Long> visibleLength = follower.waitForData(writer.getPosition());
+            long flushedLength = flushNext(writer, FLUSH_BYTES);
+            cluster.runFor(Duration.ofSeconds(1));
+            assertThat(visibleLength)
+                    .as("the follower's length in second %d", second)
+                    .isCompletedWithValue(flushedLength);
+        }
+    }
+
+    private void recordFeed(AsyncWriter writer, int bytesPerSecond, int durationSeconds) {
+        for (int second = 0; second < durationSeconds; second++) {
+            writeNext(writer, bytesPerSecond);
+            CompletableFuture<Long> flush = writer.flush();
+            cluster.runFor(Duration.ofSeconds(1));
+            assertThat(flush).as("the flush of second %d", second).isCompleted();
+        }
+    }
+}
