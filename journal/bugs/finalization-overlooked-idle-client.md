@@ -4,8 +4,8 @@
 
 **Cause.** A connection was marked as outdated only by a request that the finalization refuses. After a restart of the leader, an idle client sends only pings.
 
-**Fix.** Every request of an earlier release marks its connection. A client that is connected only to followers is still not seen.
+**Fix.** A ping of an earlier release marks its connection too. A first fix marked it for every request, so that `admin finalize-upgrade`, which stated no version, waited for itself; the reproductions of two other bugs showed that. A client that is connected only to followers is still not seen.
 
-**Cost.** An administrative command of an earlier release counts too while it runs.
+**Cost.** None.
 
-**Test.** `UpgradeFinalizationTest.waitsForIdleConnectionOfEarlierRelease`.
+**Test.** `UpgradeFinalizationTest.waitsForIdleConnectionOfEarlierRelease` and `commandWithoutVersionDoesNotWaitForItself`.

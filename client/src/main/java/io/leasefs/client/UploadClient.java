@@ -1,5 +1,7 @@
 package io.leasefs.client;
 
+import java.util.concurrent.CompletableFuture;
+import java.io.InterruptedIOException;
 import static io.leasefs.client.BlockingCalls.waitForResult;
 
 import io.leasefs.client.write.WriterRole;
@@ -80,5 +82,16 @@ public final class UploadClient {
 
     private EditResult applyEdit(EditRequest.Builder edit) throws IOException {
         return waitForResult(client.getMetadata().applyEdit(edit)).result();
+    }
+
+    /** Waits for asynchronous writes of {@code output}. They read the caller's buffer, so an interrupt aborts the stream, and waits until they have failed. */
+    public static void waitForWrites(LeaseFsOutputStream output, CompletableFuture<?> lastWrite) throws IOException {
+        try {
+            var unused = BlockingCalls.waitForResult(lastWrite.copy());
+        } catch (InterruptedIOException interruption) {
+            output.abort();
+            lastWrite.exceptionally(error -> null).join();
+            throw interruption;
+        }
     }
 }

@@ -1,5 +1,6 @@
 package io.leasefs.client.recording;
 
+import io.leasefs.client.UploadClient;
 import static io.leasefs.media.BoundaryScanner.MAX_TAIL_BYTES;
 import static java.util.Objects.requireNonNull;
 
@@ -224,17 +225,7 @@ public final class RecordingWriter {
         }
     }
 
-    /** The pending writes read the caller's buffer, so an interrupt aborts the stream, and waits until they have failed. */
     private void waitForResult(CompletableFuture<?> future) throws IOException {
-        try {
-            future.get();
-        } catch (InterruptedException interrupt) {
-            output.abort();
-            future.exceptionally(error -> null).join();
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException("the call was interrupted, which has aborted the stream");
-        } catch (ExecutionException error) {
-            throw Failures.unwrapError(requireNonNull(error.getCause()));
-        }
+        UploadClient.waitForWrites(output, future);
     }
 }

@@ -67,12 +67,13 @@ public final class UpgradeFinalizer {
             recordSession(request.hasEdit() ? request.getEdit().getSessionId() : request.getRenewSessionId());
             return true;
         }
+        // The administrative commands of release 0.4.0 state no version.
+        if (request.hasGetStatus() || request.hasAdmin()) {
+            return true;
+        }
         // An idle client sends only pings after it has reconnected.
         isOutdatedByConnection.replace(connection, true);
-        return request.hasPing()
-                || request.hasGetStatus()
-                || request.hasAdmin()
-                || !(isFinalized() || pendingEditCount > 0);
+        return request.hasPing() || !(isFinalized() || pendingEditCount > 0);
     }
 
     /** Tracks a new connection, and returns the action for its close. */

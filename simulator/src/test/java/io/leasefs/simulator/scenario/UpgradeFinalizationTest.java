@@ -115,6 +115,16 @@ class UpgradeFinalizationTest extends ScenarioFixture {
     }
 
     @Test
+    void commandWithoutVersionDoesNotWaitForItself() throws IOException {
+        MetadataResponse response = cluster.waitForResult(connectOutdatedClient()
+                .sendRequest(MetadataRequest.newBuilder()
+                        .setAdmin(AdminRequest.newBuilder().setFinalizeUpgrade(Empty.getDefaultInstance()))));
+
+        assertThat(response.getFailure().getMessage()).isEmpty();
+        assertThat(cluster.getCommittedState().getClusterVersion()).isEqualTo(ClusterVersions.CURRENT_VERSION);
+    }
+
+    @Test
     void revokesTokenWhosePermissionAnEarlierLeaderHasDropped() throws IOException {
         network.rewriteMessages(delivery -> {
             if (!(delivery.message() instanceof MetadataRequest request)
