@@ -1,7 +1,5 @@
 package io.leasefs.client;
 
-import java.util.concurrent.CompletableFuture;
-import java.io.InterruptedIOException;
 import static io.leasefs.client.BlockingCalls.waitForResult;
 
 import io.leasefs.client.write.WriterRole;
@@ -20,8 +18,10 @@ import io.leasefs.protocol.wire.ResumeUpload;
 import io.leasefs.protocol.wire.UploadId;
 import io.leasefs.protocol.wire.UploadStatus;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** The blocking operations behind HTTP uploads and preconditions. {@code metadata.proto} describes the requests. */
 public final class UploadClient {

@@ -1,21 +1,17 @@
 package io.leasefs.client.recording;
 
-import io.leasefs.client.UploadClient;
 import static io.leasefs.media.BoundaryScanner.MAX_TAIL_BYTES;
-import static java.util.Objects.requireNonNull;
 
 import io.leasefs.client.LeaseFsOutputStream;
-import io.leasefs.client.runtime.Failures;
+import io.leasefs.client.UploadClient;
 import io.leasefs.media.BoundaryScanner;
 import io.leasefs.media.scan.ContainerFormat;
 import io.leasefs.media.time.TimeMark;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
