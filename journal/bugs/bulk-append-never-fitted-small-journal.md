@@ -4,7 +4,7 @@
 
 **Cause.** Destaging freed half of the journal. An append may take a quarter, and bulk must leave 5/16.
 
-**Fix.** While records wait for space, destaging frees three quarters.
+**Fix.** Once records have waited for space for 1 s, destaging frees three quarters. Without that delay, the extra syncs made running feeds wait over 500 ms in more simulated overloads.
 
 **Cost.** More syncs while a journal is blocked.
 

@@ -50,6 +50,9 @@ final class Destager {
     /** Enough share one sync of the directory, and a seal waits behind them for at most a second. */
     private static final int MAX_RUNNING_SYNC_COUNT = 16;
 
+    /** An overload blocks a journal briefly and often. More syncs would then only delay the feeds. */
+    private static final Duration LASTING_BLOCKAGE = Duration.ofSeconds(1);
+
     private static final int MAX_RUNNING_STEP_COUNT = 3;
     private static final Duration MAX_AGE = Duration.ofMinutes(2);
     private static final Duration MAX_QUOTA_AGE = Duration.ofSeconds(1);
@@ -160,7 +163,7 @@ final class Destager {
         }
         // Half of a small journal may not hold the longest append beside the reserves.
         long retainedBytes = Math.min(
-                journal.getSizeBytes() / (journal.isBlocked() ? 4 : 2),
+                journal.getSizeBytes() / (journal.getBlockedNanos() >= LASTING_BLOCKAGE.toNanos() ? 4 : 2),
                 journal.isExternal() ? Long.MAX_VALUE : localRetainedBytes);
         long limitAddress = journal.getEndAddress() - retainedBytes;
         // Reserved replicas become due together, so that their repeated headers share a sync.

@@ -134,6 +134,11 @@ public final class Journal {
         return writer.isBlocked();
     }
 
+    /** Returns for how long the journal has been {@linkplain #isBlocked blocked}, or 0. */
+    public long getBlockedNanos() {
+        return writer.getBlockedNanos();
+    }
+
     /** Returns the executor for tasks that call {@link #readBytes}. Any thread may call it. */
     public Executor getReadExecutor() {
         return device.readExecutor();

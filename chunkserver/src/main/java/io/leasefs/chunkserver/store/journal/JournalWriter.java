@@ -111,6 +111,10 @@ final class JournalWriter {
         return blockedNanoTime != null;
     }
 
+    long getBlockedNanos() {
+        return blockedNanoTime == null ? 0 : loop.getNanoTime() - blockedNanoTime;
+    }
+
     /** Returns the time since the first of the consecutive batches that have failed. Valid after a failed batch. */
     long getFailingNanos() {
         return loop.getNanoTime() - firstFailureNanoTime;
