@@ -1,8 +1,11 @@
 package io.leasefs.metadata.placement;
 
+import static com.google.common.collect.ImmutableMultiset.toImmutableMultiset;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.Multiset;
 import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.protocol.FailureDomain;
 import java.util.Collection;
@@ -22,7 +25,7 @@ import java.util.Set;
  */
 public record ZoneLevels(int zoneDepth, Set<FailureDomain> mismatchedDomains) {
     /** With fewer configured domains, those servers could not take two replicas of every chunk. */
-    private static final double MIN_CONFIGURED_SHARE = 1.0 / 3;
+    private static final double MIN_CONFIGURED_SHARE = 2.0 / 3;
 
     public static ZoneLevels deriveLevels(Collection<ChunkServerRecord> servers) {
         Set<FailureDomain> mismatchedDomains = findMismatchedDomains(servers);
@@ -41,7 +44,7 @@ public record ZoneLevels(int zoneDepth, Set<FailureDomain> mismatchedDomains) {
 
     /**
      * The servers with the most common number of levels define the zones. A server outside those zones is mismatched if it has no
-     * {@code failure.domain}, or if the zones contain racks.
+     * {@code failure.domain}, or if the zones contain racks and no other server confirms its site.
      */
     private static Set<FailureDomain> findMismatchedDomains(Collection<ChunkServerRecord> servers) {
         List<FailureDomain> configuredDomains = servers.stream()
@@ -61,16 +64,32 @@ public record ZoneLevels(int zoneDepth, Set<FailureDomain> mismatchedDomains) {
                 .map(domain -> domain.getAncestor(depth))
                 .collect(toSet());
         boolean isNested = hasRacksInZones(referenceDomains);
+        Set<FailureDomain> otherSites = findOtherSites(configuredDomains, zones);
         Set<FailureDomain> mismatchedDomains = new HashSet<>();
         for (ChunkServerRecord server : servers) {
             FailureDomain domain = parseDomain(server);
             if (zones.size() > 1
                     && !zones.contains(domain.getAncestor(depth))
-                    && (isNested || !hasConfiguredDomain(server))) {
+                    && (isNested || !hasConfiguredDomain(server))
+                    && !otherSites.contains(domain.getAncestor(1))) {
                 mismatchedDomains.add(domain);
             }
         }
         return mismatchedDomains;
+    }
+
+    /** Returns the outermost levels that several nested domains share, and whose names occur in none of {@code zones}. */
+    private static Set<FailureDomain> findOtherSites(List<FailureDomain> domains, Set<FailureDomain> zones) {
+        Set<String> knownNames = zones.stream()
+                .flatMap(zone -> Splitter.on('/').splitToStream(zone.toString()))
+                .collect(toSet());
+        Multiset<FailureDomain> sites = domains.stream()
+                .filter(domain -> domain.getDepth() > 1)
+                .map(domain -> domain.getAncestor(1))
+                .collect(toImmutableMultiset());
+        return sites.elementSet().stream()
+                .filter(site -> sites.count(site) > 1 && !knownNames.contains(site.toString()))
+                .collect(toSet());
     }
 
     /** Removes the one server whose outer levels, as after a typing error, would merge the others' zones of racks into one. */

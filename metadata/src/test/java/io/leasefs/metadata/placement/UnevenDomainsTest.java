@@ -24,13 +24,11 @@ class UnevenDomainsTest {
     }
 
     @Test
-    @ExpectedFailure("a site with fewer levels than the largest one counts for no zone")
     void keepsReplicaInSecondSiteWithoutHalls() {
         assertPipelinesSpanSites("b/rack-1", "b/rack-2");
     }
 
     @Test
-    @ExpectedFailure("once a third of the servers have failure.domain, they must take two replicas of every chunk")
     void movesNoChunkWhileServersGetTheirDomainsInTurn() {
         List<FakeServer> servers = FakeServer.createServers(6, index -> (index < 2 ? "rack-" : "chunk-") + (index + 1));
         var topology = new Topology(servers.stream()
