@@ -2,8 +2,8 @@ package io.leasefs.client;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.leasefs.client.metadata.MetadataClient;
+import io.leasefs.client.read.CaptureMarkPage;
 import io.leasefs.client.write.AsyncWriter;
-import io.leasefs.protocol.CaptureMark;
 import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.EditResult;
@@ -86,10 +86,10 @@ public final class ObjectClient {
         return input.getReader().getFirstStatus();
     }
 
-    /** Returns the capture marks of a range of {@code input}, which a copy must store again. */
-    public static List<CaptureMark> readCaptureMarks(LeaseFsInputStream input, long startOffset, long endOffset)
+    /** Returns the first capture marks of a nonempty range of {@code input}, which a copy must store again. */
+    public static CaptureMarkPage readCaptureMarkPage(LeaseFsInputStream input, long startOffset, long endOffset)
             throws IOException {
-        return BlockingCalls.waitForResult(input.getReader().readCaptureMarks(startOffset, endOffset));
+        return BlockingCalls.waitForResult(input.getReader().readCaptureMarkPage(startOffset, endOffset));
     }
 
     /** Returns the {@link FileStatus#writerEpoch} that the file of {@code output} has after its close. */

@@ -7,13 +7,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.leasefs.client.LeaseFsInputStream;
 import io.leasefs.client.LeaseFsOutputStream;
 import io.leasefs.client.ObjectClient;
+import io.leasefs.client.read.CaptureMarkPage;
 import io.leasefs.protocol.CaptureMark;
+import io.leasefs.protocol.CaptureMarks;
 import io.leasefs.protocol.CaptureTime;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -57,9 +60,36 @@ class S3CopyTest extends S3TestCase {
 
         for (String key : List.of("/a", "/parts")) {
             try (LeaseFsInputStream input = gateway.client.openFile(bucket + key)) {
-                assertThat(ObjectClient.readCaptureMarks(input, 0, 30)).isEqualTo(expectedMarks);
+                assertThat(ObjectClient.readCaptureMarkPage(input, 0, 30).marks()).isEqualTo(expectedMarks);
             }
         }
+    }
+
+    @Test
+    void copiesManyCaptureMarksInBoundedPages() throws Exception {
+        var expectedMarks = new ArrayList<CaptureMark>();
+        int length = 2 * CaptureMarks.MAX_RESPONSE_MARK_COUNT + 1;
+        try (LeaseFsOutputStream output = gateway.client.createFile(bucket + "/a")) {
+            for (int offset = 0; offset < length; offset++) {
+                expectedMarks.add(new CaptureMark(offset, new CaptureTime(1_000_000 + offset, false, false)));
+                output.startPacket(expectedMarks.getLast().time());
+                output.write(offset);
+            }
+        }
+
+        assertOutcome("ok", "PUT", "/b", "", "x-amz-copy-source", bucket + "/a");
+
+        assertThat(gateway.readFile(bucket + "/b")).isEqualTo(gateway.readFile(bucket + "/a"));
+        var marks = new ArrayList<CaptureMark>();
+        try (LeaseFsInputStream input = gateway.client.openFile(bucket + "/b")) {
+            for (long offset = 0; offset < length; ) {
+                CaptureMarkPage page = ObjectClient.readCaptureMarkPage(input, offset, length);
+                assertThat(page.marks().size()).isLessThanOrEqualTo(CaptureMarks.MAX_RESPONSE_MARK_COUNT);
+                marks.addAll(page.marks());
+                offset = page.endOffset();
+            }
+        }
+        assertThat(marks).isEqualTo(expectedMarks);
     }
 
     @Test

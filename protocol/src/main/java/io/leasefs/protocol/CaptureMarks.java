@@ -12,6 +12,10 @@ import java.util.stream.IntStream;
  */
 public final class CaptureMarks {
     public static final int MARK_BYTES = 16;
+
+    /** The most marks in the response of a chunk server. A chunk can have one for each of its bytes. */
+    public static final int MAX_RESPONSE_MARK_COUNT = 8192;
+
     public static final CaptureMarks EMPTY = new CaptureMarks(new long[0], 0);
 
     private final long[] fields;
@@ -61,6 +65,16 @@ public final class CaptureMarks {
             endIndex--;
         }
         return new CaptureMarks(Arrays.copyOfRange(fields, 2 * startIndex, 2 * endIndex), endIndex - startIndex);
+    }
+
+    /** Returns the end of the longest range from {@code startOffset} to at most {@code endOffset} that one response can hold. */
+    public long limitEndOffset(long startOffset, long endOffset) {
+        int startIndex = 0;
+        while (startIndex < count && getOffset(startIndex) < startOffset) {
+            startIndex++;
+        }
+        int excessIndex = startIndex + MAX_RESPONSE_MARK_COUNT;
+        return excessIndex < count ? Math.min(endOffset, getOffset(excessIndex)) : endOffset;
     }
 
     /** Returns a new buffer whose remaining bytes are the marks. */

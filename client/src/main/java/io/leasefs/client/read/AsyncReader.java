@@ -177,17 +177,29 @@ public final class AsyncReader {
         if (startOffset >= endOffset) {
             return CompletableFuture.completedFuture(List.of());
         }
+        return fetchMarks(startOffset, endOffset, false)
+                .thenCompose(page -> readCaptureMarks(page.endOffset(), endOffset).thenApply(laterMarks -> {
+                    page.marks().addAll(laterMarks);
+                    return page.marks();
+                }));
+    }
+
+    /** Returns the marks of a prefix of a nonempty range below the known length: those of one response. */
+    public CompletableFuture<CaptureMarkPage> readCaptureMarkPage(long startOffset, long endOffset) {
+        checkArgument(
+                startOffset >= 0 && startOffset < endOffset && endOffset <= getLength(),
+                "the range is empty or outside the visible length");
+        return fetchMarks(startOffset, endOffset, true);
+    }
+
+    private CompletableFuture<CaptureMarkPage> fetchMarks(long startOffset, long endOffset, boolean endsAfterFirstResponse) {
         return this.<Block>submit(result -> {
                     renewer.recordRead(startOffset);
-                    new BlockFetch(group, this, startOffset, endOffset, ReadClass.DEMAND, result).startMarkFetch();
+                    new BlockFetch(group, this, startOffset, endOffset, ReadClass.DEMAND, result).startMarkFetch(endsAfterFirstResponse);
                 })
                 .thenCompose(block -> {
                     try {
-                        List<CaptureMark> marks = block.listMarks();
-                        return readCaptureMarks(block.getEndOffset(), endOffset).thenApply(laterMarks -> {
-                            marks.addAll(laterMarks);
-                            return marks;
-                        });
+                        return CompletableFuture.completedFuture(new CaptureMarkPage(block.listMarks(), block.getEndOffset()));
                     } catch (IOException error) {
                         return CompletableFuture.failedFuture(error);
                     } finally {

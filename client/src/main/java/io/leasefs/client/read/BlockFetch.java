@@ -53,6 +53,7 @@ final class BlockFetch implements ClientLoop.Operation {
     private final long endOffset;
     private final ReadClass readClass;
     private boolean isMarkFetch;
+    private boolean endsAfterFirstResponse;
     private final CompletableFuture<Block> result;
     private final Block block;
     private final Backoff backoff;
@@ -90,7 +91,8 @@ final class BlockFetch implements ClientLoop.Operation {
     }
 
     /** Fetches the capture marks of the range in place of its bytes. */
-    void startMarkFetch() {
+    void startMarkFetch(boolean endsAfterFirstResponse) {
+        this.endsAfterFirstResponse = endsAfterFirstResponse;
         isMarkFetch = true;
         start();
     }
@@ -150,7 +152,7 @@ final class BlockFetch implements ClientLoop.Operation {
         block.addPackets(packets, limitOffset);
         endRound();
         // After a failure the rest is left to a new fetch, which has a timeout of its own.
-        if (block.getEndOffset() < endOffset && deadline == null) {
+        if (block.getEndOffset() < endOffset && deadline == null && !endsAfterFirstResponse) {
             locateNextExtent();
         } else {
             completeBlock();

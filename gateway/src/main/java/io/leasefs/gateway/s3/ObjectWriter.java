@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.leasefs.client.LeaseFsInputStream;
 import io.leasefs.client.LeaseFsOutputStream;
 import io.leasefs.client.ObjectClient;
+import io.leasefs.client.read.CaptureMarkPage;
 import io.leasefs.gateway.upload.EditConditions;
 import io.leasefs.gateway.upload.UploadRequests;
 import io.leasefs.http.FileVersion;
@@ -38,9 +39,6 @@ final class ObjectWriter {
     private static final int MAX_BUFFERED_BYTES = 64 << 10;
 
     private static final int COPY_BUFFER_BYTES = 256 << 10;
-
-    /** A copy reads the capture marks of this many bytes at a time. */
-    private static final long MARK_WINDOW_BYTES = 64 << 20;
 
     interface Output extends HttpExchange.BodyConsumer {
         /** Gives the next byte a capture time. */
@@ -102,12 +100,12 @@ final class ObjectWriter {
         input.setExpectedEndOffset(endOffset);
         ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(length, COPY_BUFFER_BYTES));
         while (input.getPosition() < endOffset) {
-            long windowEndOffset = Math.min(endOffset, input.getPosition() + MARK_WINDOW_BYTES);
-            for (CaptureMark mark : ObjectClient.readCaptureMarks(input, input.getPosition(), windowEndOffset)) {
+            CaptureMarkPage page = ObjectClient.readCaptureMarkPage(input, input.getPosition(), endOffset);
+            for (CaptureMark mark : page.marks()) {
                 copyUpToOffset(input, mark.offset(), buffer, digests, output);
                 output.startPacket(mark.time());
             }
-            copyUpToOffset(input, windowEndOffset, buffer, digests, output);
+            copyUpToOffset(input, page.endOffset(), buffer, digests, output);
         }
     }
 
