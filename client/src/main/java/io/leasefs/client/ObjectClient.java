@@ -19,7 +19,6 @@ import io.leasefs.protocol.wire.PartPage;
 import io.leasefs.protocol.wire.PartStatus;
 import io.leasefs.protocol.wire.S3Credentials;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The operations behind S3's writes. {@code object.proto} describes the requests. */

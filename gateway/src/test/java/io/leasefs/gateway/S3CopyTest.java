@@ -60,7 +60,8 @@ class S3CopyTest extends S3TestCase {
 
         for (String key : List.of("/a", "/parts")) {
             try (LeaseFsInputStream input = gateway.client.openFile(bucket + key)) {
-                assertThat(ObjectClient.readCaptureMarkPage(input, 0, 30).marks()).isEqualTo(expectedMarks);
+                assertThat(ObjectClient.readCaptureMarkPage(input, 0, 30).marks())
+                        .isEqualTo(expectedMarks);
             }
         }
     }

@@ -128,8 +128,11 @@ public final class ReadService {
         }
         DiskTasks.Task<ReplicaMarks> task = () -> {
             ReplicaMarks stored = replica.readCaptureMarks();
-            long endOffset = stored.marks().limitEndOffset(request.getOffset(),
-                    Math.min(request.getMarksEndOffset(), stored.extent().getEndOffset()));
+            long endOffset = stored.marks()
+                    .limitEndOffset(
+                            request.getOffset(),
+                            Math.min(
+                                    request.getMarksEndOffset(), stored.extent().getEndOffset()));
             if (request.getOffset() < stored.extent().getStartOffset() || request.getOffset() >= endOffset) {
                 throw createUnavailable(request);
             }

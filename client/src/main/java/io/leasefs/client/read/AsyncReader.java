@@ -178,10 +178,11 @@ public final class AsyncReader {
             return CompletableFuture.completedFuture(List.of());
         }
         return fetchMarks(startOffset, endOffset, false)
-                .thenCompose(page -> readCaptureMarks(page.endOffset(), endOffset).thenApply(laterMarks -> {
-                    page.marks().addAll(laterMarks);
-                    return page.marks();
-                }));
+                .thenCompose(
+                        page -> readCaptureMarks(page.endOffset(), endOffset).thenApply(laterMarks -> {
+                            page.marks().addAll(laterMarks);
+                            return page.marks();
+                        }));
     }
 
     /** Returns the marks of a prefix of a nonempty range below the known length: those of one response. */
@@ -192,14 +193,17 @@ public final class AsyncReader {
         return fetchMarks(startOffset, endOffset, true);
     }
 
-    private CompletableFuture<CaptureMarkPage> fetchMarks(long startOffset, long endOffset, boolean endsAfterFirstResponse) {
+    private CompletableFuture<CaptureMarkPage> fetchMarks(
+            long startOffset, long endOffset, boolean endsAfterFirstResponse) {
         return this.<Block>submit(result -> {
                     renewer.recordRead(startOffset);
-                    new BlockFetch(group, this, startOffset, endOffset, ReadClass.DEMAND, result).startMarkFetch(endsAfterFirstResponse);
+                    new BlockFetch(group, this, startOffset, endOffset, ReadClass.DEMAND, result)
+                            .startMarkFetch(endsAfterFirstResponse);
                 })
                 .thenCompose(block -> {
                     try {
-                        return CompletableFuture.completedFuture(new CaptureMarkPage(block.listMarks(), block.getEndOffset()));
+                        return CompletableFuture.completedFuture(
+                                new CaptureMarkPage(block.listMarks(), block.getEndOffset()));
                     } catch (IOException error) {
                         return CompletableFuture.failedFuture(error);
                     } finally {
