@@ -78,6 +78,8 @@ final class MountProcess implements AutoCloseable {
     public void close() throws IOException, InterruptedException {
         try (ServerSocketChannel _ = hookSocket) {
             runProgram("fusermount3", "-u", "-z", mountPoint.toString());
+            // A mount namespace that another process has created meanwhile keeps the connection open.
+            process.toHandle().destroy();
             assertThat(process.waitFor(Conditions.TIMEOUT))
                     .as("the mount has ended")
                     .isTrue();
