@@ -19,8 +19,14 @@ final class KeyFrameFilter {
     private static final int PACKET_BYTES = 188;
     private static final int PES_HEADER_BYTES = 9;
 
-    /** @param initialSet the sequence parameter set that the child inserts into a key frame which has none */
-    private record VideoState(ByteString initialSet, ByteString currentSet) {}
+    /** A sequence parameter set in this many consecutive key frames shows that the camera sends it with each one. */
+    private static final int MIN_STABLE_KEY_FRAME_COUNT = 5;
+
+    /**
+     * @param initialSet the sequence parameter set that the child inserts into a key frame which has none
+     * @param keyFrameCount the number of consecutive key frames with {@code currentSet}
+     */
+    private record VideoState(ByteString initialSet, ByteString currentSet, long keyFrameCount) {}
 
     private final Map<Integer, VideoState> statesByPid = new HashMap<>();
     private int firstVideoPid = -1;
@@ -98,18 +104,22 @@ final class KeyFrameFilter {
     }
 
     private void compareHeader(int pid, KeyFrameHeader header) {
-        VideoState state = statesByPid.get(pid);
-        ByteString initialSet = state == null ? header.getFirstSequenceSet() : state.initialSet();
+        ByteString firstSet = header.getFirstSequenceSet();
+        VideoState state =
+                statesByPid.getOrDefault(pid, new VideoState(firstSet, firstSet, MIN_STABLE_KEY_FRAME_COUNT));
         ByteString currentSet = header.getActiveSequenceSet();
         if (firstVideoPid < 0) {
             firstVideoPid = pid;
             firstVideoCodec = header.getCodec();
         }
-        if (state != null && currentSet.equals(initialSet) && !currentSet.equals(state.currentSet())) {
-            // The camera may have sent its new parameter sets only once, so that these are the child's outdated ones.
+        boolean isChanged = !currentSet.equals(state.currentSet());
+        if (isChanged
+                && state.keyFrameCount() < MIN_STABLE_KEY_FRAME_COUNT
+                && (currentSet.equals(state.initialSet()) || state.currentSet().equals(state.initialSet()))) {
+            // The camera omits its new parameter sets from some key frames, which get the child's outdated ones.
             defect = "the camera has changed its parameter sets";
         }
-        statesByPid.put(pid, new VideoState(initialSet, currentSet));
+        statesByPid.put(pid, new VideoState(state.initialSet(), currentSet, isChanged ? 1 : state.keyFrameCount() + 1));
     }
 
     /** The muxer sets the random access indicator in the first packet of each key frame. */

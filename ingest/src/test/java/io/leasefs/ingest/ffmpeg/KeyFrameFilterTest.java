@@ -9,6 +9,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Random key frames of H.264, in reads of random sizes. */
 class KeyFrameFilterTest {
@@ -55,6 +57,29 @@ class KeyFrameFilterTest {
 
             assertThat(filterInPieces(packets)).as("seed %d", seed).hasSameSizeAs(packets);
         }
+    }
+
+    /** Each letter is the sequence parameter set of a key frame. The child inserts set "a" where the camera sends none. */
+    @ParameterizedTest
+    @CsvSource({
+        "aaaaaaa, false",
+        "abbbbbbb, false",
+        "aabbbbbaa, false",
+        "abbbbbaaaaabbbbba, false",
+        "aaba, true",
+        "aabbbba, true",
+        "aabbbbbab, true",
+        "aabbbbbca, true"
+    })
+    void reportsInitialParameterSetsUnlessCameraRepeatsItsOwn(String setNames, boolean isDefectExpected) {
+        var filter = new KeyFrameFilter();
+        for (char setName : setNames.toCharArray()) {
+            byte[] packets = formatPackets(
+                    DELIMITER.concat(ByteString.fromHex("0000000167%c10000000168ce0000016588".formatted(setName))));
+            assertThat(filter.filterPackets(packets, packets.length)).isEqualTo(packets.length);
+        }
+
+        assertThat(filter.findDefect()).isEqualTo(isDefectExpected ? "the camera has changed its parameter sets" : null);
     }
 
     private ByteString createUnit(String startHex) {
