@@ -123,7 +123,10 @@ final class FfmpegLog {
             hasNetworkFailure |= NETWORK_FAILURE.matcher(message).find();
             hasHeaderFailure |= HEADER_FAILURE.matcher(message).find();
             lacksTimestamp |= MISSING_TIMESTAMP.matcher(message).find();
+            // Only RTSP and FLV send the configuration apart from the frames. In MPEG-TS, the error shows a damaged
+            // frame.
             lacksAacConfiguration |= options.audioMode() == AudioMode.COPY
+                    && (source.getScheme().startsWith("rtsp") || options.monitorsHeaders() || isFlv)
                     && MISSING_AAC_CONFIGURATION.matcher(message).find();
             String text = Ascii.truncate(
                     CharMatcher.inRange(' ', '~')

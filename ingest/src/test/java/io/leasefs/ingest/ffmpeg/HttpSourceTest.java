@@ -12,9 +12,11 @@ import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import io.leasefs.testkit.Clips;
 import io.leasefs.testkit.ExpectedFailure;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
@@ -174,6 +176,51 @@ class HttpSourceTest extends FfmpegFixture {
         assertThat(decodeFrames(recordCamera(url.replace("http:", "https:") + "/live.ts")
                         .getContent()))
                 .isEqualTo(decodeFrames(segment));
+    }
+
+    @Test
+    void keepsCopyingAacAfterLostPackets() throws Exception {
+        byte[] stream = encodeStreamWithLostAudio();
+
+        Recording recording = recordCamera(startServer(_ -> stream) + "/live.ts");
+
+        assertThat(recording.getDefectMessage()).isEmpty();
+        // The encoder would change the undamaged first frames.
+        assertThat(readFirstAudioFrames(recording.getContent())).isEqualTo(readFirstAudioFrames(stream));
+    }
+
+    @Test
+    @ExpectedFailure("a child that omits the audio keeps omitting it, and nothing reports its first frame")
+    void noticesAudioThatStartsAfterAnalysis() throws Exception {
+        byte[] stream =
+                Clips.runFfmpeg("-itsoffset 25 -f lavfi -i sine=r=16000:d=4 -f lavfi -i testsrc2=s=160x96:r=10:d=30"
+                        + " -pix_fmt yuv420p" + H264 + " -c:a aac -f mpegts -");
+
+        Recording recording = recordCamera(startServer(_ -> stream) + "/live.ts");
+
+        assertThat(recording.defect() != null || measureAudioSeconds(recording.getContent()) > 3)
+                .as("the audio is recorded, or another connection is requested")
+                .isTrue();
+    }
+
+    private byte[] readFirstAudioFrames(byte[] content) throws Exception {
+        Path file = Files.write(directory.resolve("audio.ts"), content);
+        return Clips.runFfmpeg("-i " + file + " -vn -frames:a 16 -c:a copy -f adts -");
+    }
+
+    /** The second half lacks one in seven packets of the audio. */
+    private static byte[] encodeStreamWithLostAudio() throws Exception {
+        byte[] stream = Clips.runFfmpeg(
+                "-f lavfi -i sine=r=16000:d=4 " + TestVideo.formatSource(SMALL) + H264 + " -c:a aac -f mpegts -");
+        var output = new ByteArrayOutputStream();
+        int packetCount = stream.length / 188;
+        for (int index = 0; index < packetCount; index++) {
+            boolean isAudio = (ByteBuffer.wrap(stream).getShort(index * 188 + 1) & 0x1FFF) == 0x101;
+            if (!isAudio || index < packetCount / 2 || index % 7 != 0) {
+                output.write(stream, index * 188, 188);
+            }
+        }
+        return output.toByteArray();
     }
 
     private static byte[] encodeSegment() throws Exception {

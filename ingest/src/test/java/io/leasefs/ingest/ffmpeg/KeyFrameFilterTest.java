@@ -79,7 +79,8 @@ class KeyFrameFilterTest {
             assertThat(filter.filterPackets(packets, packets.length)).isEqualTo(packets.length);
         }
 
-        assertThat(filter.findDefect()).isEqualTo(isDefectExpected ? "the camera has changed its parameter sets" : null);
+        assertThat(filter.findDefect())
+                .isEqualTo(isDefectExpected ? "the camera has changed its parameter sets" : null);
     }
 
     private ByteString createUnit(String startHex) {

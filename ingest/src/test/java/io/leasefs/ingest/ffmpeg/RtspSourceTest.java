@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
 import io.leasefs.testkit.Clips;
+import io.leasefs.testkit.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -91,6 +92,21 @@ class RtspSourceTest extends FfmpegFixture {
                 .containsAll(decodeFrames(second.getContent()).subList(0, areRepeated ? FRAME_COUNT : GROUP_LENGTH));
         assertThat(recording.getDefectMessage())
                 .isEqualTo(areRepeated ? "" : "the camera has changed its parameter sets");
+    }
+
+    /** Every later session has the same description, so another connection has the same defect. */
+    @Test
+    @ExpectedFailure(
+            "sequence parameter sets are compared as bytes, also where the difference does not affect decoding")
+    void keepsConnectionWhoseDescriptionHasAnotherLevel() throws Exception {
+        TestVideo video = TestVideo.encodeH264(SMALL, "");
+        var frames = new ArrayList<>(video.removeUnits(video::isParameterSet));
+        frames.set(0, video.frames().getFirst());
+
+        Recording recording = recordFrames(TestVideo.encodeH264(SMALL, ":level=31"), frames);
+
+        assertThat(decodeFrames(recording.getContent())).isEqualTo(decodeFrames(video.getContent()));
+        assertThat(recording.getDefectMessage()).isEmpty();
     }
 
     @Test
