@@ -73,7 +73,8 @@ class KeyFrameFilterTest {
     })
     void reportsInitialParameterSetsUnlessCameraRepeatsItsOwn(String setNames, boolean isDefectExpected) {
         var filter = new KeyFrameFilter();
-        for (char setName : setNames.toCharArray()) {
+        for (int index = 0; index < setNames.length(); index++) {
+            char setName = setNames.charAt(index);
             byte[] packets = formatPackets(
                     DELIMITER.concat(ByteString.fromHex("0000000167%c10000000168ce0000016588".formatted(setName))));
             assertThat(filter.filterPackets(packets, packets.length)).isEqualTo(packets.length);
