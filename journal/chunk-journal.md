@@ -50,6 +50,8 @@ server, and 25 s of measurement. The model now charges a seek per direct write o
   needs its footer first. One sync for many seals would help the first.
 - **A start with 375,000 replicas** needs 26 s of modelled disk time instead of 2 to 3, mostly for the listing. An inventory file with a listing in the background was not built.
 - 1,000 slow feeds per disk were run on both stores, but neither finished reading its files back in time, so there is no figure. Twelve disks on one server were not measured.
+- **Write amplification** in `AgingBenchmarkTest` is 1.60, 1.59 and 1.60 for uniform, mixed and random deletions at 88% live, and 1.61 on the empty disk. So the shared log's limits of 1.15 and 1.5 for the first two
+  cannot hold with the journal on the same disk. The test allows 1.7, and 5% above the empty disk.
 
 [The inventory](inventory.md) and [later work](disks-without-an-ssd.md) continue these points.
 

@@ -25,7 +25,10 @@ final class AgingBenchmarkTest {
         assertThat(periods.getLast().liveFraction()).isBetween(0.85, 0.9);
         assertThat(periods.getLast().flushWaits().p99Millis())
                 .isLessThan(1.25 * periods.getFirst().flushWaits().p99Millis());
-        assertThat(periods.getLast().writeAmplification()).isBetween(1.0, 2.1);
+        // The journal is on the same disk, so the empty disk of the first period already has an amplification of 1.6.
+        assertThat(periods.getLast().writeAmplification())
+                .isBetween(1.0, 1.7)
+                .isLessThan(1.05 * periods.getFirst().writeAmplification());
     }
 
     @Test
