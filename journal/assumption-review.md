@@ -17,7 +17,7 @@ change. The [earlier review](durability-review.md) had accepted the first two as
 | ReadIndex counts each response once | `GrpcRpcFactory` | `ReadIndexHeartbeatResponseClosure`, `AbstractClientService` | **Stale reads.** The peers' threads share one response field, so an acceptance can overwrite a rejection. Two of five members confirmed round 234 of the test | One thread runs all heartbeat callbacks |
 | A member starts with only its image committed | `RaftMember` | `NodeImpl.initBallotBox` | With an uncommitted change to one member it is the whole log. After a truncation the member applies nothing | `MemberNode` resets the index |
 | A follower's election timer runs | `ElectionWatchdog` | `NodeImpl.stepDown` | Not if it started as a learner. After one lost pre-vote the group can stay without a leader | `MemberNode` starts it |
-| A membership change ends | `GroupAdministrator` | `ConfigurationCtx.addNewPeers`, `Replicator.notifyOnCaughtUp` | Not in an idle group, if the new member answers before JRaft waits for it. `MembershipTest` hung once, on two busy cores; no test forces the race | An empty entry per election timeout |
+| A membership change ends | `GroupAdministrator` | `ConfigurationCtx.addNewPeers`, `Replicator.notifyOnCaughtUp` | Not in an idle group, if the new member answers before JRaft waits for it. `MembershipTest` hung once, on two busy cores; `CatchUpRaceTest` forces the race | An empty entry per election timeout |
 | Every acknowledgement can complete a majority | `QuorumFilter` | `Replicator.onAppendEntriesReturned` | A learner's cannot, so waiting for a dead one needlessly deposed the leader | Only members are awaited |
 | A request's body is all that the peer sends | `UploadHandler` | Jetty, by test | **201 for an empty file** without `Content-Length` or chunking. `Transfer-Encoding: gzip, chunked` is accepted too | 411 and 501 |
 | A path that exists in one step exists in the next | `LeaseFsFileSystem` | A fault history, then a test | `mkdir`, `rename` and `create` with `APPEND` failed during a deletion, although both orders succeed | They repeat the first step |

@@ -23,7 +23,8 @@ given one wrong clock's time to every later recording.
 
 The new entries changed the simulator's random draws, and `deleteIgnoresFenceOfUnloggedPipeline` failed. Without them it failed too, in
 41 of 120 runs with other seeds: it needs a leader that starts from an image, and a simulated member skips an image with a probability of
-0.3. The test now has the images written. Its setup still misses in 5 of 40 runs with other seeds, in which the stray replica gets no fence.
+0.3. The test now has the images written. Its setup still missed in 5 of 40 runs with other seeds, in which the stray replica got no fence:
+a delete of the old leader was in transit and removed it. The test now drops that delete, and passes 300 of 300 seeds. Without its 100 ms wait for the delete, 2 of 100 fail.
 
 ## A change time that never decreases
 

@@ -9,4 +9,4 @@ If the loop shuts down between the cancellation and that task, it rejects the ta
 
 **Cost.** None.
 
-**Test.** The test above. The interval is inside Netty's `cancel`, so no test forces it.
+**Test.** `HandshakeTimerTest` cancels the timer while the accepting loop rejects tasks. Without the fix it gets the exception from `handlerRemoved`.

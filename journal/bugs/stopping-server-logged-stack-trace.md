@@ -9,4 +9,4 @@ exception, but Netty also logs one when it cannot notify the write's listener.
 
 **Cost.** None.
 
-**Test.** `BackupRestoreTest` refuses the stack trace. No test forces the race.
+**Test.** `BackupRestoreTest` refuses the stack trace. `LoggingConfiguratorTest` forces Netty's event, without a server.

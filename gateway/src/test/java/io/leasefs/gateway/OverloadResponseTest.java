@@ -48,12 +48,15 @@ class OverloadResponseTest {
             try (var loopPool = new EventLoopPool("mock-servers", 1);
                     var network = new SocketNetwork(
                             config.clusterId(),
-                            gateway.cluster.loadCredentials(NodeRole.CHUNK_SERVER).getTransportSecurity())) {
+                            gateway.cluster
+                                    .loadCredentials(NodeRole.CHUNK_SERVER)
+                                    .getTransportSecurity())) {
                 EventLoop loop = loopPool.getLoops().getFirst();
                 for (int storageId = 1; storageId <= OVERLOADED_SERVER_COUNT; storageId++) {
                     ServerHello hello = createHello(storageId, gateway.cluster.reserveAddress());
-                    loop.execute(() ->
-                            new OverloadedServer(network, loop, config.metadataAddresses().getFirst()).startReport(hello));
+                    loop.execute(() -> new OverloadedServer(
+                                    network, loop, config.metadataAddresses().getFirst())
+                            .startReport(hello));
                 }
                 waitUntil("the overload starts", () -> isOverloaded(gateway));
 
@@ -104,7 +107,9 @@ class OverloadResponseTest {
         @Override
         public void onMessage(ReportCommand command, ByteBuf payload) {
             if (command.hasTerm()) {
-                connection.send(ReportMessage.newBuilder().setTermAccepted(command.getTerm()).build());
+                connection.send(ReportMessage.newBuilder()
+                        .setTermAccepted(command.getTerm())
+                        .build());
             }
         }
 

@@ -249,9 +249,13 @@ final class TestMember implements StorageDevice {
         return log.getMember().isCandidacyDeferred();
     }
 
+    MemberNode getNode() {
+        return log.getMember().getNode();
+    }
+
     /** Does what an election timeout does. */
     void startPreVote() {
-        MemberNode node = log.getMember().getNode();
+        MemberNode node = getNode();
         node.startPreVote(node.getLastContactMillis());
     }
 
