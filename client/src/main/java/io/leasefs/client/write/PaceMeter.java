@@ -41,6 +41,10 @@ final class PaceMeter {
     private long startNanos;
     private long periodStartNanos;
     private long periodBytes;
+
+    /** A source that emits one burst per key frame delivers what it has made during the previous period. */
+    private long maxPeriodBytes = Protocols.MAX_FEED_BYTES_PER_SECOND;
+
     private long idleStartNanos;
     private long idleNanos;
     private long bytesPerSecond;
@@ -101,7 +105,7 @@ final class PaceMeter {
         idleStartNanos = hasCompletedFlush ? nowNanos : idleStartNanos;
         wasBlocked = blockage != WriteBuffer.Blockage.NONE;
         // Other streams can fill the client's buffer, so a wait for that only counts as busy time.
-        isGreedy |= blockage == WriteBuffer.Blockage.STREAM_BUFFER || periodBytes > Protocols.MAX_FEED_BYTES_PER_SECOND;
+        isGreedy |= blockage == WriteBuffer.Blockage.STREAM_BUFFER || periodBytes > maxPeriodBytes;
         isAheadOfAnyFeed = role.kind() == WriterRole.Kind.LIVE_INPUT
                 && writtenOffset - startOffset
                         > (nowNanos - startNanos + MAX_LEAD_NANOS) / 1e9 * Protocols.MAX_FEED_BYTES_PER_SECOND;
@@ -201,10 +205,13 @@ final class PaceMeter {
         long sampledRate = (long) (periodBytes * 1e9 / durationNanos);
         if (idleNanos >= durationNanos / IDLE_DIVISOR && sampledRate <= 2 * Protocols.MAX_FEED_BYTES_PER_SECOND) {
             busyPeriodCount = 0;
-            isGreedy = periodBytes > Protocols.MAX_FEED_BYTES_PER_SECOND;
+            maxPeriodBytes = (long) (Math.max(1, durationNanos / 1e9) * Protocols.MAX_FEED_BYTES_PER_SECOND);
+            isGreedy = periodBytes > maxPeriodBytes;
             pacedPeriodCount++;
             recordRate(sampledRate);
         } else {
+            maxPeriodBytes = Protocols.MAX_FEED_BYTES_PER_SECOND;
+            isGreedy |= periodBytes > maxPeriodBytes;
             pacedPeriodCount = 0;
             isGreedy |= ++busyPeriodCount >= MAX_BUSY_PERIOD_COUNT;
         }
@@ -216,7 +223,7 @@ final class PaceMeter {
     private void recordRate(long sampledRate) {
         if (isMeasured) {
             bytesPerSecond += Math.min((sampledRate - bytesPerSecond) / RATE_SAMPLE_COUNT, bytesPerSecond + 1024);
-        } else if (pacedPeriodCount >= MIN_PACED_PERIOD_COUNT && pace.getKind() != StreamPace.Kind.BULK) {
+        } else if (pacedPeriodCount >= MIN_PACED_PERIOD_COUNT && !isGreedy && pace.getKind() != StreamPace.Kind.BULK) {
             bytesPerSecond = sampledRate;
             isMeasured = true;
             if (predecessor == null) {

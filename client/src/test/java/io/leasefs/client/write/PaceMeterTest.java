@@ -6,6 +6,7 @@ import io.leasefs.client.write.WriteBuffer.Blockage;
 import io.leasefs.protocol.wire.AllocatePipeline;
 import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.StreamPace.Kind;
+import io.leasefs.testkit.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -75,6 +76,52 @@ class PaceMeterTest {
             writeBlocks(1, 1 << 20, 40, 1);
             assertThat(describeLoad().getIsBulk()).isTrue();
         }
+    }
+
+    /** Fragmented MP4 arrives as one burst per key frame. */
+    @ParameterizedTest
+    @CsvSource({"true, 20, 5000", "true, 25, 2000", "true, 60, 10000", "false, 20, 5000"})
+    void measuresFeedWhoseBurstsExceedOneSecondOfTheMaximumRate(
+            boolean isLiveInput, int burstMebibytes, int intervalMillis) {
+        meter = new PaceMeter(history, isLiveInput ? WriterRole.forLiveInput("/camera") : WriterRole.VISIBLE_FILE, 0);
+        writeBlocks(1, 1000, intervalMillis, 20);
+
+        for (int index = 0; index < 5; index++) {
+            writeBlocks(burstMebibytes, 1 << 20, 5, 1);
+            assertThat(describeLoad().getIsBulk()).as("burst %d", index).isFalse();
+            nowMillis += intervalMillis - 5L * burstMebibytes;
+        }
+
+        assertThat(meter.getPace().getKind()).isEqualTo(Kind.FEED);
+    }
+
+    @Test
+    void takesStreamAboveTheFeedRateForBulkAfterInitialPause() {
+        writeBlocks(1, 1000, 10_000, 20);
+
+        writeBlocks(30, 1 << 20, 40, 1);
+
+        assertThat(describeLoad().getIsBulk()).isTrue();
+    }
+
+    @Test
+    void takesBurstsAboveTheFeedRateForBulk() {
+        for (int index = 0; index < 5; index++) {
+            writeBlocks(50, 1 << 20, 5, 1);
+            assertThat(describeLoad().getIsBulk()).as("burst %d", index).isTrue();
+            nowMillis += 2000;
+        }
+    }
+
+    /** The link delivers 12.5 MiB/s in segments of 64 KiB, and the gateway is idle between them, as it is for a camera. */
+    @Test
+    @ExpectedFailure("a chunked upload that its link holds below 16 MiB/s counts as a recording, and can fill the cluster")
+    void takesChunkedUploadThatItsLinkLimitsForBulk() {
+        meter = new PaceMeter(history, WriterRole.forLiveInput("/exports/archive.tar"), 0);
+
+        writeBlocks(12_000, 64 << 10, 5, 0);
+
+        assertThat(describeLoad().getIsBulk()).isTrue();
     }
 
     @ParameterizedTest

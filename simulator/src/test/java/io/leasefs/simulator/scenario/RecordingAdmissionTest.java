@@ -16,6 +16,7 @@ import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.Quota;
 import io.leasefs.protocol.wire.ReportMessage;
 import io.leasefs.protocol.wire.ServerUsage;
+import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.MessageRewriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -173,6 +174,17 @@ class RecordingAdmissionTest {
         startShortage(Shortage.OVERLOAD, "");
         runForSeconds(40);
         assertThat(uploadFile(creation, "/live/720p/3.ts")).isEqualTo("stored");
+    }
+
+    @Test
+    @ExpectedFailure("a copy of a finished stream that replaces its manifest once counts as a camera, and can fill the cluster")
+    void refusesHeadroomToRepeatedCopyOfFinishedStream() throws IOException {
+        uploadManifest("/archive/index.m3u8");
+        uploadManifest("/archive/index.m3u8");
+        startShortage(Shortage.HEADROOM, "");
+        runForSeconds(120);
+
+        assertThat(uploadFile(Creation.SIZED, "/archive/1.ts")).isEqualTo("no space");
     }
 
     private void startShortage(Shortage shortage, String directory) throws IOException {
