@@ -115,7 +115,8 @@ class PaceMeterTest {
 
     /** The link delivers 12.5 MiB/s in segments of 64 KiB, and the gateway is idle between them, as it is for a camera. */
     @Test
-    @ExpectedFailure("a chunked upload that its link holds below 16 MiB/s counts as a recording, and can fill the cluster")
+    @ExpectedFailure(
+            "a chunked upload that its link holds below 16 MiB/s counts as a recording, and can fill the cluster")
     void takesChunkedUploadThatItsLinkLimitsForBulk() {
         meter = new PaceMeter(history, WriterRole.forLiveInput("/exports/archive.tar"), 0);
 

@@ -14,7 +14,7 @@ import io.leasefs.protocol.Manifests;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.AllocatePipeline;
 import io.leasefs.protocol.wire.CreateFile;
-import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -29,17 +29,41 @@ final class RecordingClassifier {
     /** A new leader has seen no manifest yet, so for this long it takes every segment for a camera's. */
     private static final long MANIFEST_DISCOVERY_NANOS = Duration.ofSeconds(30).toNanos();
 
+    /** A camera replaces its manifest after each segment. This allows two for each of 16 renditions that share a manifest. */
+    private static final int MAX_SEGMENTS_PER_MANIFEST = 32;
+
     private static final long MAX_SEGMENT_BYTES = 64 << 20;
     private static final int MAX_DIRECTORY_COUNT = 1 << 18;
     private static final ImmutableSet<String> SEGMENT_EXTENSIONS = ImmutableSet.of(
             "ts", "m2ts", "m4s", "mp4", "m4v", "m4a", "cmfv", "cmfa", "cmft", "webm", "aac", "mp3", "ac3", "ec3",
             "vtt");
 
+    /** The latest replacement of a manifest in one directory. */
+    private static final class ManifestReplacement {
+        private final long nanoTime;
+        private long highestFileId;
+        private int segmentCount;
+
+        ManifestReplacement(long nanoTime) {
+            this.nanoTime = nanoTime;
+        }
+
+        /** File ids ascend, so further allocations of an admitted segment do not count again. */
+        boolean tryAdmitSegment(long fileId) {
+            if (fileId > highestFileId && segmentCount < MAX_SEGMENTS_PER_MANIFEST) {
+                highestFileId = fileId;
+                segmentCount++;
+            }
+            return fileId <= highestFileId;
+        }
+    }
+
     private final MetadataState state;
     private final long startNanos;
 
-    /** When a manifest was last replaced in a directory, the oldest first. */
-    private final Long2LongLinkedOpenHashMap manifestNanosByDirectoryId = new Long2LongLinkedOpenHashMap();
+    /** The oldest first. */
+    private final Long2ObjectLinkedOpenHashMap<ManifestReplacement> replacementsByDirectoryId =
+            new Long2ObjectLinkedOpenHashMap<>();
 
     private @Nullable Long lastFeedNanoTime;
 
@@ -85,9 +109,9 @@ final class RecordingClassifier {
     private void recordManifest(FilePath path, long nowNanos) {
         if (state.getNamespace().findPath(path) instanceof FileInode previousVersion) {
             recordFeedActivity(nowNanos);
-            manifestNanosByDirectoryId.putAndMoveToLast(previousVersion.parentId(), nowNanos);
-            if (manifestNanosByDirectoryId.size() > MAX_DIRECTORY_COUNT) {
-                manifestNanosByDirectoryId.removeFirstLong();
+            replacementsByDirectoryId.putAndMoveToLast(previousVersion.parentId(), new ManifestReplacement(nowNanos));
+            if (replacementsByDirectoryId.size() > MAX_DIRECTORY_COUNT) {
+                replacementsByDirectoryId.removeFirst();
             }
         }
     }
@@ -104,13 +128,14 @@ final class RecordingClassifier {
         Namespace namespace = state.getNamespace();
         FilePath path = FilePath.parse(publication == null ? namespace.describeInode(file) : publication.getPath());
         Inode inode = namespace.getInode(Inode.ROOT_ID);
+        ManifestReplacement nearestReplacement = null;
         for (int depth = 0; depth < path.names().size() && inode instanceof DirectoryInode directory; depth++) {
-            if (manifestNanosByDirectoryId.containsKey(directory.id())
-                    && nowNanos - manifestNanosByDirectoryId.get(directory.id()) < FEED_MEMORY_NANOS) {
-                return true;
+            ManifestReplacement replacement = replacementsByDirectoryId.get(directory.id());
+            if (replacement != null && nowNanos - replacement.nanoTime < FEED_MEMORY_NANOS) {
+                nearestReplacement = replacement;
             }
             inode = namespace.findChild(directory, path.names().get(depth));
         }
-        return false;
+        return nearestReplacement != null && nearestReplacement.tryAdmitSegment(file.id());
     }
 }

@@ -177,14 +177,33 @@ class RecordingAdmissionTest {
     }
 
     @Test
-    @ExpectedFailure("a copy of a finished stream that replaces its manifest once counts as a camera, and can fill the cluster")
-    void refusesHeadroomToRepeatedCopyOfFinishedStream() throws IOException {
-        uploadManifest("/archive/index.m3u8");
-        uploadManifest("/archive/index.m3u8");
+    void keepsHeadroomOnlyWhileManifestFollowsItsSegments() throws IOException {
+        runForSeconds(40);
+        for (String path : List.of("/archive/index.m3u8", "/live/index.m3u8")) {
+            uploadManifest(path);
+            uploadManifest(path);
+        }
+        for (int index = 0; index < 40; index++) {
+            for (String directory : List.of("/archive/", "/live/")) {
+                AsyncWriter writer = createFile(client.getAsyncClient(), Creation.SIZED, directory + index + ".ts");
+                cluster.waitForResult(writer.write(ByteBuffer.allocate(100)));
+                cluster.waitForResult(writer.close());
+            }
+            uploadManifest("/live/index.m3u8");
+        }
         startShortage(Shortage.HEADROOM, "");
-        runForSeconds(120);
 
-        assertThat(uploadFile(Creation.SIZED, "/archive/1.ts")).isEqualTo("no space");
+        assertThat(uploadFile(Creation.SIZED, "/archive/40.ts")).isEqualTo("no space");
+        assertThat(uploadFile(Creation.SIZED, "/live/40.ts")).isEqualTo("stored");
+    }
+
+    @Test
+    @ExpectedFailure("the headroom refuses the sized segments of a new HLS camera until it has replaced its manifest")
+    void keepsHeadroomForFirstSegmentsOfNewCamera() throws IOException {
+        startShortage(Shortage.HEADROOM, "");
+        runForSeconds(40);
+
+        assertThat(uploadFile(Creation.SIZED, "/live/0.ts")).isEqualTo("stored");
     }
 
     private void startShortage(Shortage shortage, String directory) throws IOException {
