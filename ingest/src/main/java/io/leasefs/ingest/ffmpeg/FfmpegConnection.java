@@ -6,6 +6,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.leasefs.ingest.camera.CameraConnection;
 import io.leasefs.ingest.camera.RemuxOptions;
+import io.leasefs.media.matroska.MatroskaParameterSetMonitor;
 import io.leasefs.protocol.FeedSource;
 import io.leasefs.protocol.wire.IngestContainer;
 import io.leasefs.protocol.wire.IngestState;
@@ -34,6 +35,7 @@ final class FfmpegConnection implements CameraConnection {
     private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
 
     private final KeyFrameFilter filter = new KeyFrameFilter();
+    private final @Nullable MatroskaParameterSetMonitor matroskaMonitor;
     private boolean isAborted;
     private volatile @Nullable Defect loggedDefect;
     private volatile @Nullable Tracks tracks;
@@ -46,6 +48,7 @@ final class FfmpegConnection implements CameraConnection {
         this.source = source;
         this.options = options;
         this.wakeUp = wakeUp;
+        matroskaMonitor = options.container() == IngestContainer.MATROSKA ? new MatroskaParameterSetMonitor() : null;
     }
 
     /** Runs the child, and returns after its exit. The kernel kills the child if this thread ends earlier. */
@@ -83,7 +86,7 @@ final class FfmpegConnection implements CameraConnection {
 
     @Override
     public @Nullable Defect findDefect() {
-        String message = filter.findDefect();
+        String message = matroskaMonitor != null && matroskaMonitor.hasUndecodableKeyFrame() ? "the camera has changed its parameter sets" : filter.findDefect();
         return loggedDefect != null || message == null ? loggedDefect : new Defect(message, options);
     }
 
@@ -152,8 +155,12 @@ final class FfmpegConnection implements CameraConnection {
         for (int byteCount; (byteCount = output.read(block, length, block.length - length)) >= 0; ) {
             hasOutput = true;
             length += byteCount;
-            int finalLength =
-                    options.container() == IngestContainer.MATROSKA ? length : filter.filterPackets(block, length);
+            int finalLength = length;
+            if (matroskaMonitor == null) {
+                finalLength = filter.filterPackets(block, length);
+            } else {
+                matroskaMonitor.addBytes(ByteBuffer.wrap(block, 0, length));
+            }
             if (!addBytes(block, finalLength)) {
                 return true;
             }

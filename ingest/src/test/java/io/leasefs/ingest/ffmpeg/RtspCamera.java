@@ -24,11 +24,15 @@ final class RtspCamera implements AutoCloseable {
             a=fmtp:97 streamtype=5;mode=AAC-hbr;sizelength=13;indexlength=3;indexdeltalength=3
             """;
 
+    private static final String G711 = "m=audio 0 RTP/AVP 0\na=control:track1\n";
+    private static final int G711_BYTES_PER_FRAME = 800;
+
     private final ServerSocket listener = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
     private final TestVideo describedVideo;
     private final List<List<byte[]>> frames;
     private final List<byte[]> aacFrames;
     private final short[] sequenceNumbers = new short[2];
+    private volatile boolean sendsG711;
 
     /** The session description has the parameter sets of {@code describedVideo}. One AAC frame follows each video frame. */
     RtspCamera(TestVideo describedVideo, List<List<byte[]>> frames, List<byte[]> aacFrames) throws IOException {
@@ -36,6 +40,11 @@ final class RtspCamera implements AutoCloseable {
         this.frames = frames;
         this.aacFrames = aacFrames;
         Thread.ofPlatform().daemon().start(this::acceptConnections);
+    }
+
+    /** Needs a camera without AAC frames. */
+    void enableG711() {
+        sendsG711 = true;
     }
 
     String getUrl() {
@@ -93,13 +102,17 @@ final class RtspCamera implements AutoCloseable {
                                 .formatted(sets.get(0), sets.get(1), sets.get(2))
                         : "a=rtpmap:96 H264/90000\na=fmtp:96 packetization-mode=1;sprop-parameter-sets=%s,%s\n"
                                 .formatted(sets.get(0), sets.get(1)))
-                + (aacFrames.isEmpty() ? "" : AAC_WITHOUT_CONFIGURATION);
+                + (aacFrames.isEmpty() ? "" : AAC_WITHOUT_CONFIGURATION)
+ + (sendsG711 ? G711 : "");
     }
 
     private void sendFrames(OutputStream output) throws IOException {
         for (int index = 0; index < frames.size(); index++) {
             for (byte[] unit : frames.get(index)) {
                 sendUnit(output, 1000 + 9000 * index, unit);
+            }
+            if (sendsG711) {
+                sendPacket(output, 1, 1000 + G711_BYTES_PER_FRAME * index, new byte[0], ByteBuffer.allocate(G711_BYTES_PER_FRAME));
             }
             if (index < aacFrames.size()) {
                 byte[] frame = aacFrames.get(index);
@@ -136,7 +149,7 @@ final class RtspCamera implements AutoCloseable {
                 .put((byte) '$')
                 .put((byte) (2 * track))
                 .putShort((short) length)
-                .putShort((short) (track == 0 ? 0x8060 : 0x80E1))
+                .putShort((short) (track == 0 ? 0x8060 : sendsG711 ? 0x8000 : 0x80E1))
                 .putShort(++sequenceNumbers[track])
                 .putInt(timestamp)
                 .putInt(track + 1)
