@@ -23,6 +23,7 @@ import io.leasefs.recorder.spool.SpoolStorage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,10 @@ final class FeedSpool {
 
     private static final Duration FLUSH_INTERVAL = Duration.ofSeconds(1);
     private static final Duration DRAIN_RETRY_DELAY = Duration.ofSeconds(30);
+
+    /** Exceeds one retry of a drain, and a failover of the leader. */
+    private static final Duration DRAIN_STALL_TIMEOUT = Duration.ofMinutes(1);
+
     private static final Duration BACKLOG_QUERY_INTERVAL = Duration.ofSeconds(1);
     private static final int MAX_STAGGER_SECONDS = 60;
 
@@ -69,6 +74,9 @@ final class FeedSpool {
     private volatile boolean isWaiting;
     private volatile boolean isClosed;
     private boolean isRefused;
+
+    /** Confined to the server's loop, because the spool's own may hang. */
+    private OptionalLong inputEndNanoTime = OptionalLong.empty();
 
     /** {@code directory} is empty for the spool of an earlier process. */
     FeedSpool(IngestContext context, String name, String directory) {
@@ -111,6 +119,18 @@ final class FeedSpool {
     /** Any thread may call it. */
     boolean hasRecentFlush() {
         return loop.getNanoTime() - flushNanoTime < SLOW_FLUSH.toNanos();
+    }
+
+    /** Records that the spool is due to be drained and deleted. It must run on the server's loop. */
+    void recordInputEnd() {
+        inputEndNanoTime = OptionalLong.of(loop.getNanoTime());
+    }
+
+    /** It must run on the server's loop. */
+    boolean isDrainStalled() {
+        long nanoTime = loop.getNanoTime();
+        return nanoTime - inputEndNanoTime.orElse(nanoTime) > DRAIN_STALL_TIMEOUT.toNanos()
+                && nanoTime - flushNanoTime > DRAIN_STALL_TIMEOUT.toNanos();
     }
 
     boolean isRefused() {

@@ -22,6 +22,7 @@ final class FeedSpools {
     /** Uploads and deletes a spool that an earlier process has left. */
     void drainSpool(String name) {
         FeedSpool spool = addSpool(name, "");
+        spool.recordInputEnd();
         spool.getLoop().execute(spool::drainSpool);
     }
 
@@ -53,6 +54,10 @@ final class FeedSpools {
     boolean isUploadBlocked() {
         return spools.stream().anyMatch(FeedSpool::isWaitingForCluster)
                 && spools.stream().noneMatch(FeedSpool::hasRecentFlush);
+    }
+
+    boolean hasStalledDrain() {
+        return spools.stream().anyMatch(FeedSpool::isDrainStalled);
     }
 
     private FeedSpool addSpool(String name, String directory) {

@@ -2,6 +2,7 @@ package io.leasefs.ingest;
 
 import static io.leasefs.protocol.FeedDefinitions.isReceiving;
 
+import io.leasefs.ingest.camera.CameraConnection.Tracks;
 import io.leasefs.ingest.camera.CameraProfile;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.FeedDefinition;
@@ -210,7 +211,12 @@ final class FeedWorker {
                 retireReceiver(previous);
             }
         }
-        receiver = new Receiver(context, spool, definition, container);
+        receiver = new Receiver(
+                context,
+                spool,
+                definition,
+                container,
+                new Tracks(feed.getAssignment().getIsVideoExpected(), false));
         startNanos = nowNanos;
         snapshotNanos = nowNanos;
         receiver.profile = profile;

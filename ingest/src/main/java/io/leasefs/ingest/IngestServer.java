@@ -146,6 +146,7 @@ public final class IngestServer {
                 .setVersion(version)
                 .setDrainBytes(spools.getDrainBytes())
                 .setIsUploadBlocked(spools.isUploadBlocked())
+                .setHasStalledDrain(spools.hasStalledDrain())
                 .addAllStatuses(selectStatuses(statuses, nowNanos))
                 .build();
         isHeartbeatPending = true;

@@ -61,6 +61,7 @@ final class Receiver implements RecorderListener {
     private final IngestContext context;
     private final FeedSpool spool;
     private final EventLoop loop;
+    private final Tracks assignedTracks;
     private final long startNanoTime;
     private final ReceiverStatus.Builder status = ReceiverStatus.newBuilder();
     private volatile boolean isRetired;
@@ -75,11 +76,18 @@ final class Receiver implements RecorderListener {
     private boolean hasEnded;
     private boolean needsReconnection;
 
-    Receiver(IngestContext context, FeedSpool spool, FeedDefinition definition, IngestContainer container) {
+    /** {@code assignedTracks} are expected unless {@link #profile} is set. */
+    Receiver(
+            IngestContext context,
+            FeedSpool spool,
+            FeedDefinition definition,
+            IngestContainer container,
+            Tracks assignedTracks) {
         this.context = context;
         this.spool = spool;
         this.definition = definition;
         this.container = container;
+        this.assignedTracks = assignedTracks;
         loop = spool.getLoop();
         startNanoTime = loop.getNanoTime();
         lastProgressNanoTime = startNanoTime;
@@ -101,6 +109,7 @@ final class Receiver implements RecorderListener {
     /** Ends the input. The spool is then uploaded and deleted. */
     void retire() {
         isRetired = true;
+        spool.recordInputEnd();
     }
 
     /** Releases the camera without the spool's loop, which may hang. */
@@ -145,7 +154,7 @@ final class Receiver implements RecorderListener {
                     this::openConnection,
                     source,
                     knownProfile == null
-                            ? new CameraProfile(RemuxOptions.createDefault(container, source), Tracks.NONE)
+                            ? new CameraProfile(RemuxOptions.createDefault(container, source), assignedTracks)
                             : new CameraProfile(
                                     knownProfile.options().withContainer(container), knownProfile.expectedTracks()),
                     this::recordError);
@@ -206,7 +215,8 @@ final class Receiver implements RecorderListener {
         RecorderStatus recorderStatus = recorder.takeStatus();
         spool.recordStatus(recorderStatus);
         IngestState state = judgeState(input, recorderStatus, isWriter);
-        profile = input.getProfile();
+        CameraProfile newProfile = input.getProfile();
+        profile = newProfile;
         String defect = input.findDefect();
         if (defect != null && !needsReconnection) {
             recordError(defect + ", so another connection replaces this one");
@@ -228,6 +238,7 @@ final class Receiver implements RecorderListener {
         measureRates(recorderStatus);
         status.setState(state)
                 .setContainer(input.getRequiredContainer())
+                .setIsVideoExpected(newProfile.expectedTracks().hasVideo())
                 .setBacklogBytes(recorderStatus.backlogBytes())
                 .setHasOverlap(state == IngestState.STANDBY && matchedKeyFrame != null)
                 .setIsUploading(state == IngestState.STANDBY && spool.hasRecentFlush());

@@ -86,7 +86,9 @@ final class FfmpegConnection implements CameraConnection {
 
     @Override
     public @Nullable Defect findDefect() {
-        String message = matroskaMonitor != null && matroskaMonitor.hasUndecodableKeyFrame() ? "the camera has changed its parameter sets" : filter.findDefect();
+        String message = matroskaMonitor != null && matroskaMonitor.hasUndecodableKeyFrame()
+                ? "the camera has changed its parameter sets"
+                : filter.findDefect();
         return loggedDefect != null || message == null ? loggedDefect : new Defect(message, options);
     }
 

@@ -32,12 +32,15 @@ class MatroskaParameterSetTest extends FfmpegFixture {
         "h264, true, false", "h264, true, true", "h264, false, false",
         "hevc, true, false", "hevc, true, true", "hevc, false, false"
     })
-    void needsNewConnectionOnlyIfLaterFileDoesNotDecode(String codec, boolean changesSize, boolean repeatsSets) throws Exception {
+    void needsNewConnectionOnlyIfLaterFileDoesNotDecode(String codec, boolean changesSize, boolean repeatsSets)
+            throws Exception {
         TestVideo firstVideo = encodeVideo(codec, SMALL);
         TestVideo secondVideo = encodeVideo(codec, changesSize ? LARGE : SMALL);
         var frames = new ArrayList<>(firstVideo.frames());
         frames.add(secondVideo.frames().getFirst());
-        frames.addAll(secondVideo.removeUnits(unit -> !repeatsSets && secondVideo.isParameterSet(unit)).subList(1, FRAME_COUNT));
+        frames.addAll(secondVideo
+                .removeUnits(unit -> !repeatsSets && secondVideo.isParameterSet(unit))
+                .subList(1, FRAME_COUNT));
 
         Recording recording;
         try (var camera = new RtspCamera(firstVideo, frames, List.of())) {
@@ -45,11 +48,14 @@ class MatroskaParameterSetTest extends FfmpegFixture {
             recording = recordCamera(camera.getUrl());
         }
 
-        boolean isDecodable = decodeLaterFile(recording).equals(decodeFrames(secondVideo.getContent()).subList(GROUP_LENGTH, FRAME_COUNT));
+        boolean isDecodable = decodeLaterFile(recording)
+                .equals(decodeFrames(secondVideo.getContent()).subList(GROUP_LENGTH, FRAME_COUNT));
         assertThat(isDecodable).isEqualTo(repeatsSets || !changesSize);
-        assertThat(recording.getDefectMessage()).isEqualTo(isDecodable ? "" : "the camera has changed its parameter sets");
+        assertThat(recording.getDefectMessage())
+                .isEqualTo(isDecodable ? "" : "the camera has changed its parameter sets");
         for (int maxReadBytes : List.of(1, 100, 1 << 20)) {
-            assertThat(monitorContent(recording.getContent(), maxReadBytes).hasUndecodableKeyFrame()).isEqualTo(!isDecodable);
+            assertThat(monitorContent(recording.getContent(), maxReadBytes).hasUndecodableKeyFrame())
+                    .isEqualTo(!isDecodable);
         }
     }
 
@@ -71,7 +77,8 @@ class MatroskaParameterSetTest extends FfmpegFixture {
     /** Like a file after a roll-over, it has the stream's header, and starts at the second key frame after the restart. */
     private List<String> decodeLaterFile(Recording recording) throws Exception {
         Path file = Files.write(directory.resolve("recording.mkv"), recording.getContent());
-        return decodeFrames(Clips.runFfmpeg("-f matroska -i %s -an -c copy -bsf:v noise=amount=0:drop=lt(n\\,%d) -f matroska -"
-                .formatted(file, FRAME_COUNT + GROUP_LENGTH)));
+        return decodeFrames(
+                Clips.runFfmpeg("-f matroska -i %s -an -c copy -bsf:v noise=amount=0:drop=lt(n\\,%d) -f matroska -"
+                        .formatted(file, FRAME_COUNT + GROUP_LENGTH)));
     }
 }

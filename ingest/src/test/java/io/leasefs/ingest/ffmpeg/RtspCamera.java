@@ -103,7 +103,7 @@ final class RtspCamera implements AutoCloseable {
                         : "a=rtpmap:96 H264/90000\na=fmtp:96 packetization-mode=1;sprop-parameter-sets=%s,%s\n"
                                 .formatted(sets.get(0), sets.get(1)))
                 + (aacFrames.isEmpty() ? "" : AAC_WITHOUT_CONFIGURATION)
- + (sendsG711 ? G711 : "");
+                + (sendsG711 ? G711 : "");
     }
 
     private void sendFrames(OutputStream output) throws IOException {
@@ -112,7 +112,12 @@ final class RtspCamera implements AutoCloseable {
                 sendUnit(output, 1000 + 9000 * index, unit);
             }
             if (sendsG711) {
-                sendPacket(output, 1, 1000 + G711_BYTES_PER_FRAME * index, new byte[0], ByteBuffer.allocate(G711_BYTES_PER_FRAME));
+                sendPacket(
+                        output,
+                        1,
+                        1000 + G711_BYTES_PER_FRAME * index,
+                        new byte[0],
+                        ByteBuffer.allocate(G711_BYTES_PER_FRAME));
             }
             if (index < aacFrames.size()) {
                 byte[] frame = aacFrames.get(index);

@@ -39,7 +39,9 @@ public final class MatroskaParameterSetMonitor {
             do {
                 int skipBytes = (int) Math.min(remainingSkipBytes, buffer.remaining());
                 buffer.position(buffer.position() + skipBytes);
-                remainingSkipBytes = remainingSkipBytes == skipBytes ? inspectElement(buffer.slice()) : remainingSkipBytes - skipBytes;
+                remainingSkipBytes = remainingSkipBytes == skipBytes
+                        ? inspectElement(buffer.slice())
+                        : remainingSkipBytes - skipBytes;
             } while (remainingSkipBytes > 0 && buffer.hasRemaining());
             buffer.compact();
         }
@@ -88,8 +90,11 @@ public final class MatroskaParameterSetMonitor {
         IntPredicate isRandomAccessSlice = type -> isH265 ? type >= 16 && type <= 21 : type == 5;
         ByteString frameSet = findUnit(frame, format, isSequenceSet);
         if (!frameSet.isEmpty()) {
-            isHeaderOutdated = !frameSet.equals(findUnit(format.parameterSets().nalUnits().asReadOnlyByteBuffer(), format, isSequenceSet));
-        } else if (isHeaderOutdated && (MatroskaParser.hasKeyFrameFlag(block) || !findUnit(frame, format, isRandomAccessSlice).isEmpty())) {
+            isHeaderOutdated = !frameSet.equals(
+                    findUnit(format.parameterSets().nalUnits().asReadOnlyByteBuffer(), format, isSequenceSet));
+        } else if (isHeaderOutdated
+                && (MatroskaParser.hasKeyFrameFlag(block)
+                        || !findUnit(frame, format, isRandomAccessSlice).isEmpty())) {
             hasUndecodableKeyFrame = true;
         }
     }
@@ -99,7 +104,8 @@ public final class MatroskaParameterSetMonitor {
         int lengthBytes = format.parameterSets().lengthBytes();
         boolean isH265 = format.codec().equals(TrackFormats.H265);
         for (int index = lengthBytes; index < sample.limit(); ) {
-            int unitBytes = (int) Math.min(Element.readUnsigned(sample.slice(index - lengthBytes, lengthBytes)), sample.limit() - index);
+            int unitBytes = (int) Math.min(
+                    Element.readUnsigned(sample.slice(index - lengthBytes, lengthBytes)), sample.limit() - index);
             if (isMatchingType.test(isH265 ? sample.get(index) >> 1 & 0x3F : sample.get(index) & 0x1F)) {
                 while (unitBytes > 0 && sample.get(index + unitBytes - 1) == 0) {
                     unitBytes--;

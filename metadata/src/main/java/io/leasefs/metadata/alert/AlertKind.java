@@ -80,8 +80,8 @@ public enum AlertKind {
             WARNING, "no live ingest server has room for the named cameras", "start one, or raise `max.feeds`"),
     INGEST_SERVER_FAILED(
             WARNING,
-            "ingest servers without feeds have fallen silent, or their spool disks have failed, in the last 10 min",
-            "check their logs and disks, and restart them"),
+            "ingest servers without feeds have fallen silent, or their spool disks have failed, in the last 10 min, or a server cannot upload an earlier spool",
+            "check their logs, disks and links, and restart them"),
     INGEST_NO_STANDBY(
             WARNING,
             "cameras with `--receivers 2` lack a working second receiver in another failure domain",

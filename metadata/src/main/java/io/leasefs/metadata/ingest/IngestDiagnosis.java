@@ -141,6 +141,18 @@ public final class IngestDiagnosis {
                             .formatted(joinNames(failedServerNames)),
                     "Check their logs and spool disks, and restart them."));
         }
+        List<String> stalledServerNames = membersByName.values().stream()
+                .filter(member -> member.isLive && member.hasStalledDrain)
+                .map(member -> member.name)
+                .toList();
+        if (!stalledServerNames.isEmpty()) {
+            status.addAlerts(
+                    createAlert(
+                            AlertKind.INGEST_SERVER_FAILED,
+                            "These ingest servers have been unable to upload an earlier spool for 1 min: %s."
+                                    .formatted(joinNames(stalledServerNames)),
+                            "The spool may hold the only copy of footage. Check their logs, spool disks and links to the chunk servers."));
+        }
         return status.build();
     }
 

@@ -6,6 +6,7 @@ import static io.leasefs.protocol.wire.ErrorCode.NO_SPACE;
 import static java.util.Objects.requireNonNull;
 
 import io.leasefs.metadata.namespace.IngestTable;
+import io.leasefs.metadata.namespace.LogFormat;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.storage.LeaderContext;
 import io.leasefs.metadata.wire.AssignFeed;
@@ -82,6 +83,7 @@ public final class IngestManager {
 
     private final EventLoop loop;
     private final LeaderContext leader;
+    private final MetadataState state;
     private final IngestTable table;
     private final Map<String, IngestMember> membersByName = new TreeMap<>();
     private final ReceiverPlanner planner = new ReceiverPlanner(membersByName);
@@ -115,6 +117,7 @@ public final class IngestManager {
     public IngestManager(EventLoop loop, LeaderContext leader, MetadataState state) {
         this.loop = loop;
         this.leader = leader;
+        this.state = state;
         this.table = state.getIngestTable();
         lostFeeds = new LostFeedDetector(leader, state);
         diagnosis = new IngestDiagnosis(loop, leader, table, membersByName);
@@ -168,6 +171,7 @@ public final class IngestManager {
         member.isStopping = heartbeat.getIsStopping();
         member.drainBytes = heartbeat.getDrainBytes();
         member.isUploadBlocked = heartbeat.getIsUploadBlocked();
+        member.hasStalledDrain = heartbeat.getHasStalledDrain();
         member.isLive = true;
         member.isResponsive = true;
         member.hasExtendedDeadline = false;
@@ -271,6 +275,7 @@ public final class IngestManager {
         member.putStatus(directory, status, nowNanos);
         if (status.getStateValue() != previous.getStateValue()
                 || status.getContainerValue() != previous.getContainerValue()
+                || status.getIsVideoExpected() != previous.getIsVideoExpected()
                 || status.getHasOverlap() != previous.getHasOverlap()
                 || status.getIsUploading() != previous.getIsUploading()) {
             changedDirectories.add(directory);
@@ -359,6 +364,9 @@ public final class IngestManager {
             return;
         }
         FeedAssignment assignment = planner.planAssignment(feed, nowNanos);
+        if (state.getLogFormatVersion() < LogFormat.VERSION_9) {
+            assignment = assignment.toBuilder().clearIsVideoExpected().build();
+        }
         if (!assignment.equals(feed.getAssignment())) {
             proposeAssignment(feed, assignment);
         } else if (planner.getWakeUpNanos() != Long.MAX_VALUE) {

@@ -59,6 +59,7 @@ final class IngestMember {
     boolean hasExtendedDeadline;
 
     boolean isUploadBlocked;
+    boolean hasStalledDrain;
     long spoolFaultNanos = NEVER_NANOS;
 
     /** The last time that it has failed to receive a camera which another server received. */

@@ -125,6 +125,9 @@ final class ReceiverPlanner {
         }
         FeedAssignment.Builder assignment = feed.getAssignment().toBuilder().clearReceivers();
         receivers.forEach(member -> assignment.addReceivers(member.name));
+        if (feed.getDefinition().getIsPaused()) {
+            assignment.clearIsVideoExpected();
+        }
         if (receivers.isEmpty() || assigned.isEmpty()) {
             return assignment.clearIsHandover().build();
         }
@@ -132,7 +135,7 @@ final class ReceiverPlanner {
         if (!receivers.getFirst().equals(assigned.getFirst())) {
             assignment.setIsHandover(assigned.getFirst().isLive);
         } else if (status.getState() == IngestState.RECORDING) {
-            assignment.setContainerValue(status.getContainerValue());
+            assignment.setContainerValue(status.getContainerValue()).setIsVideoExpected(status.getIsVideoExpected());
         }
         return assignment.build();
     }

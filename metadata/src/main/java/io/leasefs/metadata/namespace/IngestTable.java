@@ -193,7 +193,7 @@ public final class IngestTable {
         IngestFeed.Builder changedFeed = feed.toBuilder();
         if (change.hasSource()
                 && !change.getSource().equals(feed.getDefinition().getSource())) {
-            changedFeed.getAssignmentBuilder().clearContainer();
+            changedFeed.getAssignmentBuilder().clearContainer().clearIsVideoExpected();
         }
         return changedFeed.mergeDefinition(change).build();
     }

@@ -23,9 +23,16 @@ final class SimulatedCamera {
 
     private static final int PACKET_BYTES = 188;
     private static final int VIDEO_PID = 0x100;
+    private static final int AUDIO_PID = 0x101;
     private static final int PROGRAM_MAP_PID = 0x1000;
     private static final byte[] PROGRAM_ASSOCIATION = HexFormat.of().parseHex("0000b00d0001c100000001f0002ab104b2");
     private static final byte[] PROGRAM_MAP = HexFormat.of().parseHex("0002b0120001c10000e100f0001be100f00015bd4d56");
+    private static final byte[] PROGRAM_MAP_WITH_AUDIO =
+            HexFormat.of().parseHex("0002b0170001c10000e100f0001be100f0000fe101f0002f44b99b");
+
+    /** For a frame of 21 bytes. */
+    private static final String ADTS_HEADER = "fff16c4002bffc";
+
     private static final String ACCESS_UNIT_DELIMITER = "0000000109f0";
     private static final String KEY_FRAME_START = "000000016742c01e" + "0000000168ce3c80" + "0000016588";
     private static final String OTHER_FRAME_START = "000001419a";
@@ -45,6 +52,9 @@ final class SimulatedCamera {
     int burstFrameCount = 1;
 
     boolean isSegmented;
+
+    /** Whether an AAC frame with the same number follows each video frame. */
+    boolean sendsAudio;
 
     private final List<Connection> connections = new ArrayList<>();
 
@@ -75,6 +85,10 @@ final class SimulatedCamera {
                 .toList();
     }
 
+    static String formatAudioLabel(int frameNumber) {
+        return "<audio %06d>".formatted(frameNumber);
+    }
+
     static int getFrameNumber(long nanoTime) {
         return Math.toIntExact(nanoTime / FRAME_NANOS);
     }
@@ -90,6 +104,10 @@ final class SimulatedCamera {
         private @Nullable Defect defect;
         private long maxVideoFrameCount = Long.MAX_VALUE;
         int nextFrameNumber;
+
+        /** The connection loses the audio frames before this one. */
+        int firstAudioFrameNumber;
+
         private int silentFrameNumber = Integer.MAX_VALUE;
         private int endFrameNumber = Integer.MAX_VALUE;
 
@@ -136,13 +154,16 @@ final class SimulatedCamera {
         @Override
         public int readBytes(ByteBuffer target) {
             int startPosition = target.position();
-            for (; hasBufferedBytes() && target.remaining() >= 3 * PACKET_BYTES; nextFrameNumber++) {
+            for (; hasBufferedBytes() && target.remaining() >= (sendsAudio ? 4 : 3) * PACKET_BYTES; nextFrameNumber++) {
                 boolean isKeyFrame = nextFrameNumber % groupFrameCount == 0;
                 if (isKeyFrame) {
                     putPacket(target, 0, PROGRAM_ASSOCIATION);
-                    putPacket(target, PROGRAM_MAP_PID, PROGRAM_MAP);
+                    putPacket(target, PROGRAM_MAP_PID, sendsAudio ? PROGRAM_MAP_WITH_AUDIO : PROGRAM_MAP);
                 }
-                putPacket(target, VIDEO_PID, createPesPacket(isKeyFrame));
+                putPacket(target, VIDEO_PID, createPesPacket(0x1E0, createVideoFrame(isKeyFrame)));
+                if (sendsAudio && nextFrameNumber >= firstAudioFrameNumber) {
+                    putPacket(target, AUDIO_PID, createPesPacket(0x1C0, createAudioFrame()));
+                }
             }
             return target.position() - startPosition;
         }
@@ -195,13 +216,19 @@ final class SimulatedCamera {
             endFrameNumber = Math.min(endFrameNumber, nextFrameNumber);
         }
 
-        private byte[] createPesPacket(boolean isKeyFrame) {
-            ByteString frame = ByteString.fromHex(
-                            ACCESS_UNIT_DELIMITER + (isKeyFrame ? KEY_FRAME_START : OTHER_FRAME_START))
+        private ByteString createAudioFrame() {
+            return ByteString.fromHex(ADTS_HEADER).concat(ByteString.copyFromUtf8(formatAudioLabel(nextFrameNumber)));
+        }
+
+        private ByteString createVideoFrame(boolean isKeyFrame) {
+            return ByteString.fromHex(ACCESS_UNIT_DELIMITER + (isKeyFrame ? KEY_FRAME_START : OTHER_FRAME_START))
                     .concat(ByteString.copyFromUtf8("<frame %d>".formatted(nextFrameNumber)));
+        }
+
+        private byte[] createPesPacket(int startCode, ByteString frame) {
             int timestamp = (nextFrameNumber - firstFrameNumber) * 18_000;
             return ByteBuffer.allocate(14 + frame.size())
-                    .putInt(0x1E0)
+                    .putInt(startCode)
                     .putShort((short) (8 + frame.size()))
                     .put(HexFormat.of().parseHex("80800521"))
                     .putShort((short) (timestamp >> 14 | 1))

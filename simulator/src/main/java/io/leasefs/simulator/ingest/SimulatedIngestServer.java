@@ -84,6 +84,10 @@ final class SimulatedIngestServer implements IngestHost {
         storageId++;
     }
 
+    void deleteSpoolFiles(String fileName) {
+        spoolsByName.values().forEach(spool -> spool.deleteFile(fileName));
+    }
+
     int getSpoolCount() {
         return spoolsByName.size();
     }
