@@ -4,8 +4,9 @@
 
 **Cause.** The inputs hold local times, which were parsed as their first occurrence.
 
-**Fix.** A local time means the occurrence that is nearer to the marked or present playback time, and the page labels the second one.
+**Fix.** A local time means the occurrence with the UTC offset of the marked or present playback time, and the page labels the second one.
+Choosing the nearer occurrence failed: a later test typed a range whose two ends then fell into different hours.
 
 **Cost.** None.
 
-**Test.** `PlayerPageTest.marksTheSecondOfTwoEqualLocalTimes`.
+**Tests.** `PlayerPageTest.marksTheSecondOfTwoEqualLocalTimes` and `keepsBothEndsOfTypedRangeInOneOfTwoEqualHours`.

@@ -42,9 +42,11 @@ function listInstants(localTime) {
   return repeatedMillis > 0 && formatLocalTime(first + repeatedMillis) === formatLocalTime(first) ? [first, first + repeatedMillis] : [first];
 }
 
-/** @param {string} localTime @param {number} referenceTime @returns {number} its occurrence that is nearest to `referenceTime` */
-const parseLocalTime = (localTime, referenceTime) =>
-  listInstants(localTime).sort((first, second) => Math.abs(first - referenceTime) - Math.abs(second - referenceTime))[0];
+/** @param {string} localTime @param {number} referenceTime @returns {number} its occurrence with the UTC offset of `referenceTime`, or else its first */
+function parseLocalTime(localTime, referenceTime) {
+  const instants = listInstants(localTime);
+  return instants.find((time) => new Date(time).getTimezoneOffset() === new Date(referenceTime).getTimezoneOffset()) ?? instants[0];
+}
 
 /** @param {string} operation @param {?number} from @param {?number} to */
 function createUrl(operation, from, to) {

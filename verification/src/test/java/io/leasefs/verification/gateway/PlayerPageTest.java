@@ -267,6 +267,26 @@ class PlayerPageTest {
     }
 
     @Test
+    void keepsBothEndsOfTypedRangeInOneOfTwoEqualHours() throws Exception {
+        Instant time = Instant.parse("2026-10-25T00:30:30Z");
+        feed.recordFile(feed.encodeSource(Format.TS, 3, ""), TestFeed.getSeconds(time));
+        browser.setDownloadDirectory(Files.createDirectory(directory.resolve("downloads")));
+        try {
+            browser.setTimeZone("Europe/Berlin");
+            browser.openUrl(gateway.getFileUrl(feed.path) + "?player");
+            browser.waitForText("#message", "^End of the footage.$");
+            setValue("clip-from", "2026-10-25T02:00:00");
+            setValue("clip-to", "2026-10-25T02:31:00");
+
+            browser.clickElement("#download");
+
+            browser.waitForText("#clip-result", "^2026-10-25 02:30:30 to");
+        } finally {
+            browser.setTimeZone("Asia/Kolkata");
+        }
+    }
+
+    @Test
     void showsWhyMatroskaDoesNotPlay() throws Exception {
         feed.recordFile(feed.encodeSource(Format.MKV, 3, ""), 0);
 
