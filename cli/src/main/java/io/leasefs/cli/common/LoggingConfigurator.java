@@ -35,9 +35,6 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
             rootLogger.addAppender(createAppender(context));
             // Protobuf warns about the age of JRaft's generated code.
             context.getLogger("com.google.protobuf").setLevel(Level.ERROR);
-            // Netty logs a stack trace if a stopping server closes a gRPC call after gRPC's threads have ended.
-            context.getLogger("io.netty.util.concurrent.DefaultPromise.rejectedExecution")
-                    .setLevel(Level.OFF);
         }
         if (!level.isGreaterOrEqual(Level.INFO)) {
             TRAFFIC_LOGGERS.forEach(name -> context.getLogger(name).setLevel(Level.INFO));
@@ -68,6 +65,7 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
         appender.addFilter(new RepeatedWarningFilter("com.alipay.sofa.jraft.core.NodeImpl"));
         // A peer of an unsupported release causes a warning at each request.
         appender.addFilter(new RepeatedWarningFilter("io.leasefs.metadata.raft.transport.PeerChannel"));
+        appender.addFilter(new TerminatedLoopFilter());
         appender.start();
         return appender;
     }
