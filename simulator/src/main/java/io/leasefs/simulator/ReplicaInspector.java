@@ -92,9 +92,10 @@ public final class ReplicaInspector {
         private final ChunkId chunkId;
         private final long version;
         private final long endOffset;
-        private final long startOffset;
         private final List<CaptureMark> packetMarks = new ArrayList<>();
+        private final List<CaptureMark> indexedMarks = new ArrayList<>();
         private long offset;
+        private long marksOffset;
         private boolean isAnswered;
         private @Nullable String problem;
 
@@ -102,8 +103,8 @@ public final class ReplicaInspector {
             this.chunkId = chunkId;
             SealedExtents extents = cluster.getFile(chunkId.fileId()).extents();
             version = extents.getVersion(chunkId.chunkIndex());
-            startOffset = extents.getStartOffset(chunkId.chunkIndex());
-            offset = startOffset;
+            offset = extents.getStartOffset(chunkId.chunkIndex());
+            marksOffset = offset;
             endOffset = extents.getEndOffset(chunkId.chunkIndex());
         }
 
@@ -121,10 +122,18 @@ public final class ReplicaInspector {
                     problem = "no bytes at offset " + offset;
                 }
             }
-            if (problem == null && !packetMarks.isEmpty()) {
+            // One response holds a limited number of marks.
+            while (problem == null && !packetMarks.isEmpty() && marksOffset < endOffset) {
+                long requestedOffset = marksOffset;
                 sendRequest(
                         connection,
-                        ReadRequest.newBuilder().setOffset(startOffset).setMarksEndOffset(endOffset));
+                        ReadRequest.newBuilder().setOffset(marksOffset).setMarksEndOffset(endOffset));
+                if (marksOffset <= requestedOffset && problem == null) {
+                    problem = "no marks at offset " + requestedOffset;
+                }
+            }
+            if (problem == null && !indexedMarks.equals(packetMarks)) {
+                problem = "its index has " + indexedMarks + ", expected " + packetMarks;
             }
             connection.close();
             return problem == null ? findUnsummarizedMark() : problem;
@@ -163,11 +172,8 @@ public final class ReplicaInspector {
             problem = response.hasFailure() ? response.getFailure().getMessage() : null;
             try {
                 if (response.getMarksEndOffset() != 0) {
-                    List<CaptureMark> indexedMarks =
-                            CaptureMarks.decodeFrom(payload.nioBuffer()).listMarks();
-                    problem = indexedMarks.equals(packetMarks)
-                            ? null
-                            : "its index has " + indexedMarks + ", expected " + packetMarks;
+                    indexedMarks.addAll(CaptureMarks.decodeFrom(payload.nioBuffer()).listMarks());
+                    marksOffset = response.getMarksEndOffset();
                     return;
                 }
                 for (int index = 0; index < payload.writerIndex() && offset < endOffset; ) {
