@@ -8,6 +8,6 @@ replica of many chunks. While six servers got their domains in turn, repair fill
 **Fix.** An outermost name that several servers share, and that names no level of the zones, is a site. Servers without the setting count as racks until two thirds have it.
 
 **Cost.** A second site of a single server still cannot be told from a typing error. It raises `failure_domain_mismatch`, and is a known issue. Taking it for a site would
-send a third of all replicas to one mistyped server.
+send a third of all replicas to one mistyped server. With four of six servers configured, 48 of 660 replicas still moved, which is a known issue too.
 
 **Test.** `UnevenDomainsTest`.

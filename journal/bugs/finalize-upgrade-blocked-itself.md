@@ -8,6 +8,6 @@
 
 **Fix.** They carry the supported version, like all other requests.
 
-**Cost.** The command line of release 0.4.0 cannot finalize a cluster of this release.
+**Cost.** None, since the leader [no longer waits](finalization-overlooked-idle-client.md) for the connection of the command itself.
 
 **Tests.** `RollingUpgradeTest` runs the command.

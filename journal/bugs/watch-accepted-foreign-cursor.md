@@ -6,6 +6,6 @@
 
 **Fix.** A cursor ends with a hash of the cluster's id, and the client refuses another hash. A cursor of 0.4.0 has none and is still accepted, so it cannot be checked.
 
-**Cost.** Nine more characters.
+**Cost.** Nine more characters. A cluster that is formatted anew with the same `cluster.id` still accepts the old cursors, which is a known issue. It needs a random value in the metadata state.
 
 **Test.** `ForeignCursorTest`.

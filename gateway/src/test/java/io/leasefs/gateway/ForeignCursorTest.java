@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.leasefs.client.ChangeFeed;
 import io.leasefs.client.ClientConfig;
 import io.leasefs.client.LeaseFsClient;
+import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.embedded.EmbeddedCluster;
 import java.io.IOException;
 import java.util.List;
@@ -24,6 +25,23 @@ class ForeignCursorTest {
 
             assertThat(readChanges(client, cursor)).containsExactly(changes.getLast());
             assertThatThrownBy(() -> readChanges(client, foreignCursor)).hasMessageContaining("not of this cluster");
+        }
+    }
+
+    @Test
+    @ExpectedFailure("a cursor identifies a cluster by cluster.id alone")
+    void refusesCursorOfEarlierClusterWithSameId() throws Exception {
+        String cursor;
+        try (var cluster = new EmbeddedCluster(false);
+                LeaseFsClient client = LeaseFsClient.connect(ClientConfig.load(cluster.writeClientConfigFile()))) {
+            client.createFile("/a").close();
+            cursor = readChanges(client, "0-0").getFirst().cursor();
+        }
+        try (var cluster = new EmbeddedCluster(false);
+                LeaseFsClient client = LeaseFsClient.connect(ClientConfig.load(cluster.writeClientConfigFile()))) {
+            client.createFile("/b").close();
+
+            assertThatThrownBy(() -> readChanges(client, cursor)).hasMessageContaining("not of this cluster");
         }
     }
 

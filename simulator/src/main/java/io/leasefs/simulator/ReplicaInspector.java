@@ -172,7 +172,8 @@ public final class ReplicaInspector {
             problem = response.hasFailure() ? response.getFailure().getMessage() : null;
             try {
                 if (response.getMarksEndOffset() != 0) {
-                    indexedMarks.addAll(CaptureMarks.decodeFrom(payload.nioBuffer()).listMarks());
+                    indexedMarks.addAll(
+                            CaptureMarks.decodeFrom(payload.nioBuffer()).listMarks());
                     marksOffset = response.getMarksEndOffset();
                     return;
                 }

@@ -12,7 +12,8 @@ final class TerminatedLoopFilter extends Filter<ILoggingEvent> {
     public FilterReply decide(ILoggingEvent event) {
         IThrowableProxy error = event.getThrowableProxy();
         boolean isRejected = error != null && error.getClassName().equals(RejectedExecutionException.class.getName());
-        boolean isFromLibrary = event.getLoggerName().startsWith("io.grpc.") || event.getLoggerName().startsWith("io.netty.");
+        boolean isFromLibrary = event.getLoggerName().startsWith("io.grpc.")
+                || event.getLoggerName().startsWith("io.netty.");
         return isRejected && isFromLibrary ? FilterReply.DENY : FilterReply.NEUTRAL;
     }
 }

@@ -15,14 +15,16 @@ class TerminatedLoopFilterTest {
     @Test
     void dropsRejectedTasksOfGrpcAndNetty() {
         assertThat(filterEvent(GRPC_LOGGER, new RejectedExecutionException())).isEqualTo(FilterReply.DENY);
-        assertThat(filterEvent("io.netty.util.concurrent.DefaultPromise.rejectedExecution", new RejectedExecutionException()))
+        assertThat(filterEvent(
+                        "io.netty.util.concurrent.DefaultPromise.rejectedExecution", new RejectedExecutionException()))
                 .isEqualTo(FilterReply.DENY);
     }
 
     @Test
     void keepsOtherErrorsAndOtherLoggers() {
         assertThat(filterEvent(GRPC_LOGGER, new IOException())).isEqualTo(FilterReply.NEUTRAL);
-        assertThat(filterEvent("io.leasefs.metadata.MetadataNode", new RejectedExecutionException())).isEqualTo(FilterReply.NEUTRAL);
+        assertThat(filterEvent("io.leasefs.metadata.MetadataNode", new RejectedExecutionException()))
+                .isEqualTo(FilterReply.NEUTRAL);
     }
 
     private static FilterReply filterEvent(String loggerName, Exception error) {

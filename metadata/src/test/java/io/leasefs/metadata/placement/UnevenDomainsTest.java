@@ -30,7 +30,18 @@ class UnevenDomainsTest {
 
     @Test
     void movesNoChunkWhileServersGetTheirDomainsInTurn() {
-        List<FakeServer> servers = FakeServer.createServers(6, index -> (index < 2 ? "rack-" : "chunk-") + (index + 1));
+        assertChunkStays(2);
+    }
+
+    @Test
+    @ExpectedFailure("servers without a domain count for no zone once two thirds have one")
+    void movesNoChunkWhileLastServersLackTheirDomains() {
+        assertChunkStays(4);
+    }
+
+    private static void assertChunkStays(int configuredCount) {
+        List<FakeServer> servers =
+                FakeServer.createServers(6, index -> (index < configuredCount ? "rack-" : "chunk-") + (index + 1));
         var topology = new Topology(servers.stream()
                 .map(server -> ChunkServerRecord.newBuilder()
                         .setStorageId(server.storageId)
@@ -39,7 +50,8 @@ class UnevenDomainsTest {
                         .build())
                 .toList());
 
-        assertThat(topology.isConcentrated(servers.subList(1, 4))).isFalse();
+        assertThat(topology.isConcentrated(servers.subList(configuredCount - 1, configuredCount + 2)))
+                .isFalse();
     }
 
     private static void assertPipelinesSpanSites(String... secondSiteDomains) {
