@@ -238,6 +238,7 @@ public final class FeedRecorder {
                 advanceRecording();
             }
         } catch (IOException error) {
+            storeWaitingInput();
             endRecording(error);
         } catch (RuntimeException error) {
             // A defect that one input triggers must not end the other recorders of the loop.
@@ -247,6 +248,13 @@ public final class FeedRecorder {
             phase = Phase.ENDED;
             loop.cancelTimer();
             spool.closeSpool(!isSpoolNeeded(), this::completeResult);
+        }
+    }
+
+    /** After a pause, the cluster's refusal can overtake the notification of the input that waits in the pipe. */
+    private void storeWaitingInput() {
+        if (settings.isSpooled() && !isIngestRecorder() && splitter.needsInput() && lastLevel == Level.AVAILABLE) {
+            reader.storeUnnotifiedBlocks(MAX_BLOCKS_PER_STEP);
         }
     }
 

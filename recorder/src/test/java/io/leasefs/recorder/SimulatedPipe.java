@@ -24,8 +24,12 @@ final class SimulatedPipe implements InputSource {
     }
 
     void writeBytes(ByteString bytes) {
-        writtenBytes = writtenBytes.concat(bytes);
+        writeBytesWithoutNotification(bytes);
         notifyReader();
+    }
+
+    void writeBytesWithoutNotification(ByteString bytes) {
+        writtenBytes = writtenBytes.concat(bytes);
     }
 
     void closePipe() {

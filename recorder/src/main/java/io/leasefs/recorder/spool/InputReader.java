@@ -105,6 +105,18 @@ public final class InputReader {
         }
     }
 
+    /** Stores up to {@code maxBlockCount} blocks that have arrived, but whose notification has not. No read may follow. */
+    public void storeUnnotifiedBlocks(int maxBlockCount) {
+        if (state != State.WAITING) {
+            return;
+        }
+        state = State.READABLE;
+        int blockCount = 0;
+        while (blockCount < maxBlockCount && tryStoreBlock()) {
+            blockCount++;
+        }
+    }
+
     /** Returns the offset of a block that may be stored, but not consumed. */
     static Optional<Long> readMarker(SpoolStorage storage) throws IOException {
         return Optional.ofNullable(
