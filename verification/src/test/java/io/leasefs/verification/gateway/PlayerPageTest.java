@@ -128,10 +128,8 @@ class PlayerPageTest {
 
         browser.waitForText(
                 "#clip-result", "17:30:05 to 2026-03-01 17:30:25. Gaps \\(1\\): 17:30:(09|10) to 17:30:20.");
+        waitForDownload();
         var downloads = directory.resolve("downloads").toFile();
-        waitUntil(
-                "the download is complete",
-                () -> Arrays.stream(downloads.list()).anyMatch(name -> name.endsWith(".ts")));
         assertThat(feed.decodeFrames(Files.readAllBytes(downloads.listFiles()[0].toPath())))
                 .hasSize(250);
     }
@@ -261,6 +259,7 @@ class PlayerPageTest {
 
             browser.waitForText("#clip-result", ".");
             assertThat(browser.getTexts("#clip-result").getFirst()).startsWith("2026-10-25 02:30:00 (second time) to");
+            waitForDownload();
         } finally {
             browser.setTimeZone("Asia/Kolkata");
         }
@@ -281,6 +280,7 @@ class PlayerPageTest {
             browser.clickElement("#download");
 
             browser.waitForText("#clip-result", "^2026-10-25 02:30:30 to");
+            waitForDownload();
         } finally {
             browser.setTimeZone("Asia/Kolkata");
         }
@@ -293,6 +293,14 @@ class PlayerPageTest {
         browser.openUrl(gateway.getFileUrl(feed.path) + "?player");
 
         browser.waitForText("#message", "^Error: .*clip");
+    }
+
+    /** The removal of {@link #directory} fails while the browser writes to it. */
+    private void waitForDownload() throws Exception {
+        var downloads = directory.resolve("downloads").toFile();
+        waitUntil(
+                "the download is complete",
+                () -> Arrays.stream(downloads.list()).anyMatch(name -> name.endsWith(".ts")));
     }
 
     private static void setValue(String id, String value) {
