@@ -7,7 +7,8 @@ replica of many chunks. While six servers got their domains in turn, repair fill
 
 **Fix.** An outermost name that several servers share, and that names no level of the zones, is a site. Servers without the setting count as racks until two thirds have it.
 
-**Cost.** A second site of a single server still cannot be told from a typing error. It raises `failure_domain_mismatch`, and is a known issue. Taking it for a site would
-send a third of all replicas to one mistyped server. With four of six servers configured, 48 of 660 replicas still moved, which is a known issue too.
+A second test then moved 48 of 660 replicas with four of six servers configured, each as its own rack. The default makes a server its own rack too, so it now fits while no configured servers share a domain.
+
+**Cost.** Beside racks of several servers, chunks still move so that their spread does not rest on the last unconfigured servers. A site of a single server needed [another rule](site-of-one-server-got-no-replica.md).
 
 **Test.** `UnevenDomainsTest`.

@@ -177,7 +177,7 @@ public enum AlertKind {
     FAILURE_DOMAIN_MISMATCH(
             WARNING,
             "the `failure.domain` of chunk servers is missing or does not fit the others' levels, so they count for no [zone](../design/placement.md#zones)",
-            "correct it, and restart them"),
+            "correct it, and restart them. Give a site of one server a second one"),
     DUPLICATE_SERVER_NAME(
             WARNING, "two connected chunk servers have one `name`; only the registered one is used", "rename one"),
     SERVER_DRAINING(

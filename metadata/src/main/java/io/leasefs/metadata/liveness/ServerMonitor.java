@@ -214,11 +214,12 @@ public final class ServerMonitor {
                 .map(server -> server.getName() + " (" + server.getFailureDomain() + ")")
                 .toList();
         if (!mismatchedNames.isEmpty()) {
-            status.addAlerts(createAlert(
-                    AlertKind.FAILURE_DOMAIN_MISMATCH,
-                    "The failure.domain of these chunk servers does not fit the levels of the others, so they count for no zone: "
-                            + joinNames(mismatchedNames) + ".",
-                    "Give each a failure.domain with the same levels as the others, and restart it."));
+            status.addAlerts(
+                    createAlert(
+                            AlertKind.FAILURE_DOMAIN_MISMATCH,
+                            "The failure.domain of these chunk servers does not fit the levels of the others, so they count for no zone: "
+                                    + joinNames(mismatchedNames) + ".",
+                            "Correct its failure.domain, and restart it. If it is the only server of another site, add a second one there."));
         }
         if (!duplicateNames.isEmpty()) {
             status.addAlerts(createAlert(

@@ -71,15 +71,10 @@ public final class ReplicaPlacer<C extends PlacementCandidate> {
     /** Returns whether a new pipeline need not be {@linkplain Topology#isConcentrated concentrated}. */
     public boolean canSpreadPipeline() {
         return canPlacePipeline()
-                && candidates.stream()
-                                .filter(candidate -> !candidate.isHung() && !candidate.isCutOff())
-                                .map(PlacementCandidate::getFailureDomain)
-                                .filter(domain -> !topology.isMismatched(domain))
-                                .map(topology::getSpreadDomain)
-                                .distinct()
-                                .limit(2)
-                                .count()
-                        == 2;
+                && topology.canSpread(candidates.stream()
+                        .filter(candidate -> !candidate.isHung() && !candidate.isCutOff())
+                        .map(PlacementCandidate::getFailureDomain)
+                        .toList());
     }
 
     public boolean hasCandidateOtherThan(C server) {
@@ -232,8 +227,7 @@ public final class ReplicaPlacer<C extends PlacementCandidate> {
     private boolean addsRedundancy(List<C> holders, C candidate) {
         FailureDomain domain = candidate.getFailureDomain();
         return holders.size() < Protocols.REPLICA_COUNT
-                || topology.countSpreadDomains(addHolder(holders, candidate))
-                        > Math.min(1, topology.countSpreadDomains(holders))
+                || topology.countMissingDomains(addHolder(holders, candidate)) < topology.countMissingDomains(holders)
                 || (Topology.countInRack(holders, domain) == 0
                         && Topology.countInRack(holders, holders.getFirst().getFailureDomain()) == holders.size());
     }

@@ -1,5 +1,7 @@
 package io.leasefs.metadata.placement;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.protocol.FailureDomain;
 import io.leasefs.protocol.Protocols;
@@ -10,6 +12,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -35,10 +38,15 @@ public final class Topology {
     private final int zoneDepth;
     private final Set<FailureDomain> mismatchedDomains;
 
+    /** The {@linkplain ZoneLevels#possibleSites possible sites} that are in service. A chunk must have a replica in one. */
+    private final Set<FailureDomain> possibleSites;
+
     /** The level at which a chunk must span two domains. It is below that of the zones while only one is in service. */
     private final int spreadDepth;
 
+    /** Whether the servers in service, silent ones included, are in more than one domain. */
     private final boolean hasSeveralDomains;
+
     private final boolean hasNestedDomains;
     private final boolean requiresDistinctZones;
     private final boolean canOmitZone;
@@ -73,6 +81,10 @@ public final class Topology {
                 weightsByZone.merge(getZone(domain), (long) getDiskCount(server), Long::sum);
             }
         }
+        possibleSites = members.stream()
+                .map(server -> getDomain(server.getStorageId()))
+                .filter(domain -> !domains.isEmpty() && levels.possibleSites().contains(domain))
+                .collect(toSet());
         spreadDepth = ZoneLevels.computeBranchDepth(domains);
         hasSeveralDomains = domains.stream().distinct().count() > 1;
         hasNestedDomains = domains.stream().anyMatch(domain -> domain.getDepth() > zoneDepth);
@@ -83,6 +95,7 @@ public final class Topology {
         long zoneCount = expectedZones.stream().distinct().count();
         boolean hasSharedZones = hasNestedDomains || zoneCount < expectedServerCount;
         requiresDistinctZones = hasSharedZones
+                && possibleSites.isEmpty()
                 && weightsByZone.size() >= Protocols.REPLICA_COUNT
                 && allowsDistinctZones(weightsByZone.values(), (double) totalWeight);
         hasSetsInAllZones = requiresDistinctZones && weightsByZone.size() == Protocols.REPLICA_COUNT;
@@ -113,13 +126,14 @@ public final class Topology {
 
     /**
      * Returns the layout of the replica sets, or null if the cluster is too small: with few more servers than
-     * {@code setsPerServer}, each shares chunks with most others anyway.
+     * {@code setsPerServer}, each shares chunks with most others anyway. A cluster with a possible site has no sets either.
      */
     public ReplicaSets.@Nullable Layout createSetLayout(int setsPerServer) {
         List<ChunkServerRecord> matchedMembers = members.stream()
                 .filter(server -> !isMismatched(getDomain(server.getStorageId())))
                 .toList();
         if (setsPerServer == 0
+                || hasPossibleSite()
                 || 4L * expectedServerCount < 5L * setsPerServer
                 || matchedMembers.size() < Protocols.REPLICA_COUNT) {
             return null;
@@ -163,9 +177,27 @@ public final class Topology {
         return mismatchedDomains.contains(domain);
     }
 
-    /** Returns whether the servers in service, silent ones included, are in more than one domain. */
-    public boolean hasSeveralDomains() {
-        return hasSeveralDomains;
+    /**
+     * Returns the partitions of the servers in each of which a chunk must span two parts. Each maps a server's domain to a key
+     * of its part, or to nothing if the server counts for none.
+     */
+    public List<Function<FailureDomain, Optional<?>>> listPartitions() {
+        List<Function<FailureDomain, Optional<?>>> partitions = new ArrayList<>();
+        if (hasSeveralDomains) {
+            partitions.add(domain -> isMismatched(domain) ? Optional.empty() : Optional.of(getSpreadDomain(domain)));
+        }
+        if (hasPossibleSite()) {
+            partitions.add(domain -> Optional.of(isPossibleSite(domain)));
+        }
+        return partitions;
+    }
+
+    private boolean isPossibleSite(FailureDomain domain) {
+        return possibleSites.contains(domain);
+    }
+
+    private boolean hasPossibleSite() {
+        return !possibleSites.isEmpty();
     }
 
     /** Returns whether the zones contain racks. */
@@ -190,7 +222,8 @@ public final class Topology {
 
     /** Returns whether one zone may have all of {@code servers}, even if no other zone is in service. */
     public boolean isInOneZone(List<? extends PlacementCandidate> servers) {
-        return countDomains(servers, PlacementCandidate::getFailureDomain, zoneDepth) <= 1;
+        return countDomains(servers, PlacementCandidate::getFailureDomain, zoneDepth) <= 1
+                || lacksPossibleSite(servers, PlacementCandidate::getFailureDomain);
     }
 
     /** Returns whether three or more {@code holders} can fail together, although the servers in service would allow otherwise. */
@@ -204,14 +237,33 @@ public final class Topology {
     }
 
     private <T> boolean isConcentrated(List<T> holders, Function<? super T, FailureDomain> domainFunction) {
-        return hasSeveralDomains
-                && holders.size() >= Protocols.REPLICA_COUNT
-                && countDomains(holders, domainFunction, spreadDepth) <= 1;
+        return holders.size() >= Protocols.REPLICA_COUNT && countMissingDomains(holders, domainFunction) > 0;
     }
 
-    /** Counts the distinct {@linkplain #getSpreadDomain spread domains} of {@code servers}. */
-    int countSpreadDomains(List<? extends PlacementCandidate> servers) {
-        return countDomains(servers, PlacementCandidate::getFailureDomain, spreadDepth);
+    /** Counts the further replicas that {@code servers} need to span two {@linkplain #getSpreadDomain spread domains} and a possible site. */
+    public int countMissingDomains(List<? extends PlacementCandidate> servers) {
+        return countMissingDomains(servers, PlacementCandidate::getFailureDomain);
+    }
+
+    /** Returns whether a pipeline of servers in {@code domains} need not be concentrated. */
+    boolean canSpread(List<FailureDomain> domains) {
+        return domains.stream()
+                                .filter(domain -> !isMismatched(domain))
+                                .map(this::getSpreadDomain)
+                                .distinct()
+                                .limit(2)
+                                .count()
+                        == 2
+                && !lacksPossibleSite(domains, domain -> domain);
+    }
+
+    private <T> int countMissingDomains(List<T> servers, Function<? super T, FailureDomain> domainFunction) {
+        return Math.max(0, (hasSeveralDomains ? 2 : 0) - countDomains(servers, domainFunction, spreadDepth))
+                + (lacksPossibleSite(servers, domainFunction) ? 1 : 0);
+    }
+
+    private <T> boolean lacksPossibleSite(List<T> servers, Function<? super T, FailureDomain> domainFunction) {
+        return hasPossibleSite() && servers.stream().map(domainFunction).noneMatch(this::isPossibleSite);
     }
 
     /** Returns whether a replica in {@code domain} would be in a zone that certainly has none of {@code servers}. */
@@ -251,12 +303,16 @@ public final class Topology {
         return count;
     }
 
-    /** Returns whether a replica in {@code domain} leaves a pipeline with {@code members} no way to span two domains. */
+    /** Returns whether a replica in {@code domain} leaves a pipeline with {@code members} no way to get its missing domains. */
     boolean completesOneZone(List<? extends PlacementCandidate> members, FailureDomain domain) {
-        int missingCount = 2 - countSpreadDomains(members) - (Protocols.REPLICA_COUNT - 1 - members.size());
-        return hasSeveralDomains
-                && missingCount > 0
-                && !addsDomain(members, members.size(), PlacementCandidate::getFailureDomain, domain, spreadDepth);
+        if (countMissingDomains(members) < Protocols.REPLICA_COUNT - members.size()) {
+            return false;
+        }
+        return isPossibleSite(domain)
+                ? !lacksPossibleSite(members, PlacementCandidate::getFailureDomain)
+                : countDomains(members, PlacementCandidate::getFailureDomain, spreadDepth) > 1
+                        || !addsDomain(
+                                members, members.size(), PlacementCandidate::getFailureDomain, domain, spreadDepth);
     }
 
     /**
@@ -269,7 +325,9 @@ public final class Topology {
             rackPairCount +=
                     countInRack(holders.subList(0, index), holders.get(index).getFailureDomain());
         }
-        return (isConcentrated(holders) ? 1 << 20 : 0) + (rackPairCount << 10) + countRedundantZones(holders);
+        return (isConcentrated(holders) ? countMissingDomains(holders) << 20 : 0)
+                + (rackPairCount << 10)
+                + countRedundantZones(holders);
     }
 
     /** Like {@link #computeSpreadPenalty}, without what a new replica need not avoid. */

@@ -22,19 +22,35 @@ import java.util.Set;
  * @param zoneDepth the outermost level at which the domains differ, without the mismatched ones
  * @param mismatchedDomains the domains that do not fit the others' levels. Such a server may stand in any zone, so it counts
  *     for none.
+ * @param possibleSites the mismatched domains that may also be correct, and then name the only servers outside the site that
+ *     contains all zones. A chunk's spread must hold in both cases.
  */
-public record ZoneLevels(int zoneDepth, Set<FailureDomain> mismatchedDomains) {
+public record ZoneLevels(int zoneDepth, Set<FailureDomain> mismatchedDomains, Set<FailureDomain> possibleSites) {
     /** With fewer configured domains, those servers could not take two replicas of every chunk. */
     private static final double MIN_CONFIGURED_SHARE = 2.0 / 3;
 
+    /** With a smaller share of the disks, a replica of every chunk would fill a site when the others are under a tenth full. */
+    private static final double MIN_POSSIBLE_SITE_SHARE = 1.0 / 32;
+
     public static ZoneLevels deriveLevels(Collection<ChunkServerRecord> servers) {
         Set<FailureDomain> mismatchedDomains = findMismatchedDomains(servers);
+        FailureDomain site = FailureDomain.findCommonAncestor(servers.stream()
+                .map(ZoneLevels::parseDomain)
+                .filter(domain -> !mismatchedDomains.contains(domain))
+                .toList());
+        List<ChunkServerRecord> outerServers = servers.stream()
+                .filter(server -> hasConfiguredDomain(server) && !site.contains(parseDomain(server)))
+                .toList();
         return new ZoneLevels(
-                computeBranchDepth(servers.stream()
-                        .map(ZoneLevels::parseDomain)
-                        .filter(domain -> !mismatchedDomains.contains(domain))
-                        .toList()),
-                mismatchedDomains);
+                site.getDepth() + 1,
+                mismatchedDomains,
+                countDisks(outerServers) < MIN_POSSIBLE_SITE_SHARE * countDisks(servers)
+                        ? Set.of()
+                        : outerServers.stream().map(ZoneLevels::parseDomain).collect(toSet()));
+    }
+
+    private static int countDisks(Collection<ChunkServerRecord> servers) {
+        return servers.stream().mapToInt(Topology::getDiskCount).sum();
     }
 
     /** Returns the outermost level at which {@code domains} differ. */
@@ -43,8 +59,9 @@ public record ZoneLevels(int zoneDepth, Set<FailureDomain> mismatchedDomains) {
     }
 
     /**
-     * The servers with the most common number of levels define the zones. A server outside those zones is mismatched if it has no
-     * {@code failure.domain}, or if the zones contain racks and no other server confirms its site.
+     * The servers with the most common number of levels define the zones. A server outside those zones is mismatched if no other
+     * server confirms its site, and the zones contain racks. One without {@code failure.domain} is a zone of its own, which fits
+     * only if each other server is one too.
      */
     private static Set<FailureDomain> findMismatchedDomains(Collection<ChunkServerRecord> servers) {
         List<FailureDomain> configuredDomains = servers.stream()
@@ -64,13 +81,14 @@ public record ZoneLevels(int zoneDepth, Set<FailureDomain> mismatchedDomains) {
                 .map(domain -> domain.getAncestor(depth))
                 .collect(toSet());
         boolean isNested = hasRacksInZones(referenceDomains);
+        boolean isOneZonePerServer = depth == 1 && zones.size() == configuredDomains.size();
         Set<FailureDomain> otherSites = findOtherSites(configuredDomains, zones);
         Set<FailureDomain> mismatchedDomains = new HashSet<>();
         for (ChunkServerRecord server : servers) {
             FailureDomain domain = parseDomain(server);
             if (zones.size() > 1
                     && !zones.contains(domain.getAncestor(depth))
-                    && (isNested || !hasConfiguredDomain(server))
+                    && (isNested || !(hasConfiguredDomain(server) || isOneZonePerServer))
                     && !otherSites.contains(domain.getAncestor(1))) {
                 mismatchedDomains.add(domain);
             }

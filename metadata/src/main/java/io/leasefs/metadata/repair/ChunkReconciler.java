@@ -246,8 +246,10 @@ final class ChunkReconciler {
         if (topology.isConcentrated(confirmedHolders)) {
             // A decommissioned server keeps the only replica in a second zone until another server there has one.
             excessHolders.removeIf(holder -> chunk.drainingHolders.contains(holder)
-                    && !topology.isConcentrated(Stream.concat(confirmedHolders.stream(), Stream.of(holder.getServer()))
-                            .toList()));
+                    && topology.countMissingDomains(
+                                    Stream.concat(confirmedHolders.stream(), Stream.of(holder.getServer()))
+                                            .toList())
+                            < topology.countMissingDomains(confirmedHolders));
         }
         // Unsealed replicas are deleted too: a server with a full disk cannot store the seal, and the leader would
         // repeat the seal command forever.

@@ -150,9 +150,7 @@ public final class LocationSweeper {
         private final BitSet absentSlots = slots.selectSlots(ServerState::isAbsent);
         private final BitSet reachableSlots = slots.selectSlots(server -> server.isMember() && !server.isUnreachable());
         private final boolean collectsFindings = listener != null;
-        private final boolean checksDomains =
-                collectsFindings && directory.getTopology().hasSeveralDomains();
-        private final int[] domainNumbers = directory.getZoneNumbers();
+        private final SlotZones zones = directory.getSlotZones();
         private final IntArrayList chunkSlots = new IntArrayList();
         /** The retired slots of servers that have restarted or reconnected with a disk offline. */
         private final Int2ObjectMap<ServerState> offlineServersBySlot = new Int2ObjectOpenHashMap<>();
@@ -204,7 +202,7 @@ public final class LocationSweeper {
             findings.scannedChunkCount += chunkLimit;
             for (int chunkIndex = 0; chunkIndex < chunkLimit; chunkIndex++) {
                 if (file.isFullyReplicated(chunkIndex, servingSlots)
-                        && !(checksDomains && file.isInOneDomain(chunkIndex, domainNumbers))) {
+                        && !(collectsFindings && zones.isConcentrated(file, chunkIndex))) {
                     continue;
                 }
                 if (!offlineServersBySlot.isEmpty()) {
@@ -218,8 +216,7 @@ public final class LocationSweeper {
                 int reachableCount = 0;
                 boolean hasAbsentHolder = false;
                 boolean mustMove = false;
-                boolean isInOneDomain =
-                        checksDomains && !chunkSlots.isEmpty() && file.isInOneDomain(chunkIndex, domainNumbers);
+                boolean isInOneDomain = !chunkSlots.isEmpty() && zones.isConcentrated(file, chunkIndex);
                 for (int index = 0; index < chunkSlots.size(); index++) {
                     replicaCount += nonMemberSlots.get(chunkSlots.getInt(index)) ? 0 : 1;
                     reachableCount += reachableSlots.get(chunkSlots.getInt(index)) ? 1 : 0;

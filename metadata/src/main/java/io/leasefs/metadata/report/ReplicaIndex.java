@@ -169,14 +169,12 @@ public final class ReplicaIndex {
     public BitSet findHealthyChunks(long fileId) {
         var chunkIndexes = new BitSet();
         BitSet servingSlots = directory.getServingSlots();
-        int[] zoneNumbers = directory.getZoneNumbers();
-        boolean checksZones = directory.getTopology().hasSeveralDomains();
+        SlotZones zones = directory.getSlotZones();
         locations.visitFile(fileId, file -> {
             for (int chunkIndex = 0; chunkIndex < file.getChunkLimit(); chunkIndex++) {
                 chunkIndexes.set(
                         chunkIndex,
-                        file.isFullyReplicated(chunkIndex, servingSlots)
-                                && !(checksZones && file.isInOneDomain(chunkIndex, zoneNumbers)));
+                        file.isFullyReplicated(chunkIndex, servingSlots) && !zones.isConcentrated(file, chunkIndex));
             }
         });
         return chunkIndexes;

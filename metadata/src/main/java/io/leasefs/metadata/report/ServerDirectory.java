@@ -34,7 +34,7 @@ public final class ServerDirectory {
     private @Nullable ReplicaPlacer<ServerState> placer;
 
     private @Nullable BitSet servingSlots;
-    private int @Nullable [] zoneNumbers;
+    private @Nullable SlotZones slotZones;
     private @Nullable Topology topology;
     private @Nullable ReplicaSets replicaSets;
     private Set<Long> suspendedStorageIds = Set.of();
@@ -130,18 +130,17 @@ public final class ServerDirectory {
         return servingSlots;
     }
 
-    /** See {@link SlotTable#numberZones}. The caller must not change the array. */
-    int[] getZoneNumbers() {
-        if (zoneNumbers == null) {
-            zoneNumbers = slots.numberZones(getTopology());
+    SlotZones getSlotZones() {
+        if (slotZones == null) {
+            slotZones = new SlotZones(slots, getTopology());
         }
-        return zoneNumbers;
+        return slotZones;
     }
 
     private void invalidateCaches() {
         placer = null;
         servingSlots = null;
-        zoneNumbers = null;
+        slotZones = null;
     }
 
     /** Takes over the log's current record of a server. */

@@ -1,7 +1,6 @@
 package io.leasefs.metadata.report;
 
 import io.leasefs.metadata.location.FileLocations;
-import io.leasefs.metadata.placement.Topology;
 import io.leasefs.protocol.FailureDomain;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -10,6 +9,8 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -81,14 +82,16 @@ public final class SlotTable {
         return slots;
     }
 
-    /** Returns a number for each slot in use, which is equal for the servers of one zone, and 0 for a server in no zone. */
-    int[] numberZones(Topology topology) {
-        var numbersByDomain = new HashMap<FailureDomain, Integer>();
+    /** Returns a number for each slot in use, which is equal for the servers of one part of {@code partition}, and 0 for a server in none. */
+    int[] numberDomains(Function<FailureDomain, Optional<?>> partition) {
+        var numbersByPart = new HashMap<Object, Integer>();
         var domainNumbers = new int[streamsBySlot.size()];
         for (ReportStream stream : streamsBySlot) {
-            if (stream != null && !topology.isMismatched(stream.getServer().getFailureDomain())) {
-                domainNumbers[stream.slot] = numbersByDomain.computeIfAbsent(
-                        topology.getSpreadDomain(stream.getServer().getFailureDomain()), _ -> stream.slot);
+            if (stream != null) {
+                domainNumbers[stream.slot] = partition
+                        .apply(stream.getServer().getFailureDomain())
+                        .map(part -> numbersByPart.computeIfAbsent(part, _ -> stream.slot))
+                        .orElse(0);
             }
         }
         return domainNumbers;

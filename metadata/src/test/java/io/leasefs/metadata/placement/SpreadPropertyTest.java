@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -49,6 +50,46 @@ class SpreadPropertyTest {
                 assertThat(topology.isInOneZone(pipeline)).as("%s", pipeline).isEqualTo(countBuildings(pipeline) < 2);
                 checkMoveAndDeletion(placer, members);
             }
+        }
+    }
+
+    /** The last server is either in a second site, or mistyped and in any building of the first. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void spreadHoldsWhetherLoneOutermostNameIsSiteOrTypingError(long seed) {
+        random = new SplittableRandom(seed);
+        int buildingCount = random.nextInt(2, 5);
+        for (int index = random.nextInt(2 * buildingCount, 30); index > 0; index--) {
+            servers.add(new FakeServer(index, "site/b%d/r%d".formatted(index % buildingCount, random.nextInt(3))));
+            buildingsByServer.put(servers.getLast(), index % buildingCount);
+        }
+        var loneServer =
+                new FakeServer(100, List.of("other/b0/r0", "other/r0", "other").get(random.nextInt(3)));
+        servers.add(loneServer);
+        Topology topology = createTopology(servers);
+        ReplicaSets.Layout layout = topology.createSetLayout(random.nextInt(2) * 4);
+        var placer = new ReplicaPlacer<>(servers, topology, layout == null ? null : new ReplicaSets(layout));
+        Predicate<List<FakeServer>> isSpread = holders -> holders.contains(loneServer) && countBuildings(holders) == 2;
+
+        for (int attempt = 0; attempt < 30; attempt++) {
+            List<FakeServer> pipeline = placer.placePipeline(AllocatePipeline.getDefaultInstance(), 0, random);
+            assertThat(isSpread.test(pipeline) && !placer.isMisplaced(pipeline))
+                    .as("%s", pipeline)
+                    .isTrue();
+
+            List<FakeServer> holders = new ArrayList<>(servers);
+            Collections.shuffle(holders, random);
+            holders.subList(3, holders.size()).clear();
+            for (int copyCount = 0; !isSpread.test(holders); copyCount++) {
+                // Replicas that share one rack may first get another rack.
+                assertThat(copyCount).as("%s", holders).isLessThan(3);
+                assertThat(topology.isConcentrated(holders)).as("%s", holders).isTrue();
+                long oldBuildingCount = countBuildings(holders);
+                holders.add(placer.placeCopy(holders, _ -> true, _ -> false, _ -> false, random));
+                holders.remove(placer.selectSurplusHolder(holders, null));
+                assertThat(countBuildings(holders)).isGreaterThanOrEqualTo(Math.min(2, oldBuildingCount));
+            }
+            assertThat(topology.isConcentrated(holders)).as("%s", holders).isFalse();
         }
     }
 

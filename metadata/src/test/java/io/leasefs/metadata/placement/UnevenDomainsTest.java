@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.protocol.wire.AllocatePipeline;
-import io.leasefs.testkit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -18,9 +17,17 @@ class UnevenDomainsTest {
     }
 
     @Test
-    @ExpectedFailure("the only server of a second site is taken for a typing error")
     void keepsReplicaInSecondSiteOfOneServer() {
         assertPipelinesSpanSites("b/hall-1/rack-1");
+    }
+
+    @Test
+    void requiresNoReplicaOnOneMistypedServerOfLargeCluster() {
+        List<FakeServer> servers = FakeServer.createServers(
+                40, index -> "%s/hall-%d/rack-%d".formatted(index == 0 ? "stie" : "site", index % 2, index));
+
+        assertThat(createTopology(servers).isConcentrated(servers.subList(1, 4)))
+                .isFalse();
     }
 
     @Test
@@ -34,7 +41,6 @@ class UnevenDomainsTest {
     }
 
     @Test
-    @ExpectedFailure("servers without a domain count for no zone once two thirds have one")
     void movesNoChunkWhileLastServersLackTheirDomains() {
         assertChunkStays(4);
     }
@@ -42,16 +48,19 @@ class UnevenDomainsTest {
     private static void assertChunkStays(int configuredCount) {
         List<FakeServer> servers =
                 FakeServer.createServers(6, index -> (index < configuredCount ? "rack-" : "chunk-") + (index + 1));
-        var topology = new Topology(servers.stream()
+
+        assertThat(createTopology(servers).isConcentrated(servers.subList(configuredCount - 1, configuredCount + 2)))
+                .isFalse();
+    }
+
+    private static Topology createTopology(List<FakeServer> servers) {
+        return new Topology(servers.stream()
                 .map(server -> ChunkServerRecord.newBuilder()
                         .setStorageId(server.storageId)
                         .setName("chunk-" + server.storageId)
                         .setFailureDomain(server.domain)
                         .build())
                 .toList());
-
-        assertThat(topology.isConcentrated(servers.subList(configuredCount - 1, configuredCount + 2)))
-                .isFalse();
     }
 
     private static void assertPipelinesSpanSites(String... secondSiteDomains) {

@@ -137,6 +137,26 @@ class ZoneChangeTest extends ScenarioFixture {
     }
 
     @Test
+    void secondSiteOfOneServerGetsReplicaOfOldAndNewChunks() throws IOException {
+        startCluster(ClusterOptions.DEFAULT.withServerCounts(3, 3));
+        replaceServers("a/hall-1/rack-1", "a/hall-1/rack-2", "a/hall-2/rack-3", "a/hall-2/rack-4");
+        Recording before = writeFile("/before", 20 * CHUNK_BYTES);
+
+        cluster.addChunkServer("b/hall-1/rack-1").startProcess();
+        runForSeconds(35);
+        Recording after = writeFile(PATH, 20 * CHUNK_BYTES);
+        rebalanceCluster();
+
+        assertThat(countUnderReplicatedChunks()).isZero();
+        for (Recording recording : List.of(before, after)) {
+            assertThat(listHolderDomains(recording))
+                    .allSatisfy(domains -> assertThat(domains)
+                            .map(domain -> domain.substring(0, domain.lastIndexOf('/')))
+                            .containsExactlyInAnyOrder("a/hall-1", "a/hall-2", "b/hall-1"));
+        }
+    }
+
+    @Test
     void flushesWithoutLeaderAndOneOfThreeOneLevelZones() throws IOException {
         startCluster(ClusterOptions.DEFAULT.withLayout(1, 3));
         Recording recording = startRecording(100);
