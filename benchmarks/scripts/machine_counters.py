@@ -8,6 +8,8 @@ from pathlib import Path
 
 # The layout of HARD_DISK_COUNTER in hard-disk.c.
 DISK_MODEL_COUNTERS = struct.Struct("qqq")
+# The columns of /proc/net/dev.
+NETWORK_COLUMNS = {"received_bytes": 1, "received_packets": 2, "sent_bytes": 9, "sent_packets": 10}
 TIMER_SECONDS = 0.01
 MIN_STALL_SECONDS = 0.02
 
@@ -19,11 +21,11 @@ def read_cpu_seconds() -> dict[str, float]:
     return {name: count / os.sysconf("SC_CLK_TCK") for name, count in ticks.items()}
 
 
-def read_network_bytes() -> dict[str, int]:
-    """Returns the bytes of the busiest device. A sum would count tunnelled bytes twice."""
+def read_network_counters() -> dict[str, int]:
+    """Returns the bytes and packets of the busiest device. A sum would count tunnelled bytes twice."""
     devices = [line.replace(":", " ").split() for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
-    received_bytes, sent_bytes = max(((int(fields[1]), int(fields[9])) for fields in devices if fields[0] != "lo"), key=sum)
-    return {"received_bytes": received_bytes, "sent_bytes": sent_bytes}
+    device = max((fields for fields in devices if fields[0] != "lo"), key=lambda fields: int(fields[1]) + int(fields[9]))
+    return {name: int(device[index]) for name, index in NETWORK_COLUMNS.items()}
 
 
 def read_disk_model(counter_path: Path) -> dict[str, float]:

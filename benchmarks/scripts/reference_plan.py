@@ -13,6 +13,8 @@ SERVERS_PER_EXPORT = 12
 DATA_SET_MIB = 512
 FEEDS_PER_THREAD = 150
 WARM_UP_SECONDS = 20
+# The mean of the recorders, which open their next file 30 to 90 s ahead.
+OPEN_AHEAD_SECONDS = 60
 # A status takes a JVM's start, and must be complete before the first fault and before the files are closed.
 STATUS_LEAD_SECONDS = 6
 CHUNK_KIB = 64 << 10
@@ -41,7 +43,8 @@ class Scenario:
     target: str = "server"
     fault_seconds: float = 16
     period_seconds: int = 25
-    rolls_over: bool = False
+    # The option of `bench feeds` that starts the period's roll-over.
+    roll_over_option: str | None = None
     # Whether the reader hosts transfer as much as they can. A plan with such a period has no other reads.
     saturates_reads: bool = False
 
@@ -61,9 +64,9 @@ SCENARIOS = {
     "hung-disk": Scenario("hung-disk"),
     "packet-loss": Scenario("packet-loss"),
     "slow-link": Scenario("slow-link"),
-    "roll-over": Scenario(rolls_over=True),
-    "roll-over-leader-killed": Scenario("kill", "leader", fault_seconds=10, rolls_over=True),
-    "roll-over-leader-paused": Scenario("pause", "leader", rolls_over=True),
+    "roll-over": Scenario(roll_over_option="--inline-roll-over"),
+    "roll-over-leader-killed": Scenario("kill", "leader", fault_seconds=10, roll_over_option="--inline-roll-over"),
+    "roll-over-leader-paused": Scenario("pause", "leader", roll_over_option="--inline-roll-over"),
     "no-leader": Scenario("pause", "metadata", fault_seconds=120, period_seconds=135),
     "all-restarted": Scenario("kill", "all-servers", fault_seconds=1, period_seconds=40),
     # The rack is declared dead after 30 s and never returns, so the second period shows the repair.
@@ -73,6 +76,8 @@ SCENARIOS = {
 DEFAULT_SCENARIO_NAMES = list(SCENARIOS)
 SCENARIOS |= {"zone-paused": Scenario("pause", "zone"), "zone-cut-off": Scenario("cut-off", "zone")}
 SCENARIOS["zone-killed"] = Scenario("kill", "zone", fault_seconds=86_400)
+# The feeds open their next files during the earlier periods.
+SCENARIOS["roll-over-ahead"] = Scenario(roll_over_option="--roll-over")
 # It has an effect only with a journal directory.
 SCENARIOS["slow-journal"] = Scenario("slow-journal")
 # At 20,000 edits per second each metadata server writes an image within this period.
@@ -201,14 +206,13 @@ class Plan:
 
     def create_feed_load(self, index: int) -> dict[str, Any]:
         thread_count = max(2, self.get_feed_count() // len(self.generator_hosts) // FEEDS_PER_THREAD)
-        roll_over_periods = [period for period in self.list_periods() if SCENARIOS[period["name"]].rolls_over]
         return self.create_load(
             self.generator_hosts[index],
             f"--feeds {self.get_feed_count()} --clients {self.get_feed_count()} --threads {thread_count} --time-series feeds.csv",
-            f"--rate-scale {self.rate_scale}",
+            f"--rate-scale {self.rate_scale} --open-ahead {OPEN_AHEAD_SECONDS}s",
             f"--generators {len(self.generator_hosts)} --generator-index {index} --writes-per-flush {self.writes_per_flush}",
             *(["--no-prefill"] if self.skips_prefill else []),
-            *(f"--roll-over {period['start_seconds']}s" for period in roll_over_periods),
+            *(f"{option} {period['start_seconds']}s" for period in self.list_periods() if (option := SCENARIOS[period["name"]].roll_over_option)),
         )
 
     def create_read_load(self, index: int) -> dict[str, Any]:

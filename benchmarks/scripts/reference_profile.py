@@ -17,6 +17,11 @@ def format_tail(values: list[float], decimal_count: int = 0) -> str:
     return " / ".join(f"{get_percentile(sorted(values), fraction):.{decimal_count}f}" for fraction in (0.5, 0.9, 1))
 
 
+def format_waits(sorted_millis: list[float]) -> str:
+    """Returns the median, the 99th percentile and the maximum."""
+    return ", ".join(f"{get_percentile(sorted_millis, fraction):.0f}" for fraction in (0.5, 0.99, 1))
+
+
 def select_machines(directories: list[Path], role: str) -> list[Path]:
     return [directory for directory in directories if any(directory.glob(ROLE_PATTERNS[role]))]
 
@@ -36,8 +41,9 @@ def print_tails(plan: Plan, directories: list[Path]) -> None:
     waits_by_generator = [read_waits([directory]) for directory in select_machines(directories, "client")]
     relay_waits = [wait for waits in waits_by_generator for wait in waits["relay"]]
     stalls_by_machine = [read_records([directory], "stalls.jsonl") for directory in directories]
-    row_format = "{:<25}{:>26}{:>26}{:>26}"
-    print(row_format.format("in ms", "worst flush of a machine", "worst stall of a machine", "relay p50, p99, worst"))
+    flush_waits = [wait for waits in waits_by_generator for wait in waits["flush"]]
+    row_format = "{:<25}" + "{:>26}" * 4
+    print(row_format.format("in ms", "worst flush of a machine", "worst stall of a machine", "relay p50, p99, worst", "each feed's first flush"))
     for period in plan.list_periods():
         start_seconds = plan.get_measured_range()[0] + period["start_seconds"]
         worst_flushes = [max(list_period_millis(waits["flush"], period), default=0) for waits in waits_by_generator]
@@ -45,9 +51,9 @@ def print_tails(plan: Plan, directories: list[Path]) -> None:
             max((stall["millis"] for stall in stalls if 0 <= stall["seconds"] - start_seconds < period["seconds"]), default=0)
             for stalls in stalls_by_machine
         ]
-        relay_millis = list_period_millis(relay_waits, period)
-        relay_text = ", ".join(f"{get_percentile(relay_millis, fraction):.1f}" for fraction in (0.5, 0.99, 1))
-        print(row_format.format(period["name"], format_tail(worst_flushes), format_tail(worst_stalls), relay_text))
+        first_millis = sorted((done - due) * 1000 for due, done in flush_waits if 0 <= due - period["start_seconds"] < 1)
+        wait_texts = map(format_waits, (list_period_millis(relay_waits, period), first_millis))
+        print(row_format.format(period["name"], format_tail(worst_flushes), format_tail(worst_stalls), *wait_texts))
 
 
 def print_utilization(plan: Plan, directories: list[Path], role: str) -> None:
@@ -61,6 +67,8 @@ def print_utilization(plan: Plan, directories: list[Path], role: str) -> None:
         "SSD": lambda sample: 100 * sample.get("journal_seconds", 0) / plan.servers_per_host,
         "in MB/s": lambda sample: sample["received_bytes"] / 1e6,
         "out MB/s": lambda sample: sample["sent_bytes"] / 1e6,
+        "in pkt/ms": lambda sample: sample["received_packets"] / 1e3,
+        "out pkt/ms": lambda sample: sample["sent_packets"] / 1e3,
     }
     row_format = "{:<25}" + "{:>11}" * len(columns)
     print(row_format.format(f"{role}: mean (max)", *columns))

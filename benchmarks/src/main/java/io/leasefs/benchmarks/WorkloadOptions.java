@@ -1,10 +1,12 @@
 package io.leasefs.benchmarks;
 
+import io.leasefs.benchmarks.feed.RollOver;
 import io.leasefs.benchmarks.feed.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -62,8 +64,14 @@ final class WorkloadOptions {
             names = "--open-ahead",
             paramLabel = "TIME",
             description =
-                    "Open the next file this long before a roll-over. Default: 0s, which closes and creates inline.")
+                    "Open the next file this long before a roll-over, on average. Default: 0s, which closes and creates inline.")
     Duration openAheadTime = Duration.ZERO;
+
+    @Option(
+            names = "--inline-roll-over",
+            paramLabel = "START",
+            description = "Like --roll-over, but --open-ahead does not apply. Repeatable.")
+    List<Duration> inlineRollOverTimes = new ArrayList<>();
 
     @Option(
             names = "--followers",
@@ -95,8 +103,10 @@ final class WorkloadOptions {
                 warmUpTime,
                 duration,
                 !skipPrefill,
-                rollOverTimes,
-                openAheadTime,
+                Stream.concat(
+                                rollOverTimes.stream().map(time -> new RollOver(time, openAheadTime)),
+                                inlineRollOverTimes.stream().map(time -> new RollOver(time, Duration.ZERO)))
+                        .toList(),
                 followerCount,
                 clientCount,
                 threadCount,

@@ -50,7 +50,7 @@ final class Feed {
         this.recorder = recorder;
         flushSizeBytes = workload.getFlushSizeBytes(index);
         dueNanos = workload.getFirstDueNanos(index);
-        files = IntStream.rangeClosed(0, workload.rollOverTimes().size())
+        files = IntStream.rangeClosed(0, workload.rollOvers().size())
                 .mapToObj(number -> new FeedFile(directory + "/feed-" + index + "." + number))
                 .toList();
     }
@@ -180,8 +180,9 @@ final class Feed {
             FeedFile file = files.get(fileIndex);
             file.acknowledgementNanosByOffset.put(file.acknowledgedLength, System.nanoTime());
         }
-        if (workload.openAheadTime().isPositive()
-                && isRollOverDue(dueNanos + workload.openAheadTime().toNanos())) {
+        if (fileIndex + 1 < files.size()
+                && isOpenedAhead(fileIndex + 1)
+                && dueNanos >= workload.rollOvers().get(fileIndex).getOpenNanos(index)) {
             createFile(fileIndex + 1);
         }
         dueNanos += workload.flushInterval().toNanos();
@@ -210,14 +211,18 @@ final class Feed {
     }
 
     private boolean isRollOverDue(long timeNanos) {
-        return fileIndex < workload.rollOverTimes().size()
-                && timeNanos >= workload.rollOverTimes().get(fileIndex).toNanos();
+        return fileIndex < workload.rollOvers().size()
+                && timeNanos >= workload.rollOvers().get(fileIndex).time().toNanos();
+    }
+
+    private boolean isOpenedAhead(int number) {
+        return number == 0 || !workload.rollOvers().get(number - 1).isInline();
     }
 
     private CompletableFuture<Writer> switchFile() {
         FeedFile previous = files.get(fileIndex++);
         closeFile(previous);
-        return workload.openAheadTime().isPositive()
+        return isOpenedAhead(fileIndex)
                 ? createFile(fileIndex)
                 : previous.closed.thenCompose(_ -> {
                     closeEndNanos = getElapsedNanos();
@@ -230,15 +235,14 @@ final class Feed {
         FeedFile file = files.get(number);
         if (number == requestedFileCount) {
             requestedFileCount++;
-            client.createFile(file.path, number == 0 || workload.openAheadTime().isPositive())
-                    .whenComplete((writer, error) -> {
-                        if (error == null) {
-                            file.created.complete(writer);
-                        } else {
-                            failFeed(file, error);
-                            file.created.completeExceptionally(error);
-                        }
-                    });
+            client.createFile(file.path, isOpenedAhead(number)).whenComplete((writer, error) -> {
+                if (error == null) {
+                    file.created.complete(writer);
+                } else {
+                    failFeed(file, error);
+                    file.created.completeExceptionally(error);
+                }
+            });
         }
         return file.created;
     }

@@ -3,6 +3,7 @@ package io.leasefs.benchmarks.feed;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
@@ -12,8 +13,6 @@ import java.util.stream.IntStream;
  *
  * @param flushSizeBytes the size of every flush, or empty for the mix of bit rates
  * @param rateScale multiplies the bit rates of the mix
- * @param rollOverTimes when all feeds move to their next file, in ascending order
- * @param openAheadTime how long before a roll-over a feed opens its next file; zero closes and creates inline
  * @param drainTimeout how long outstanding calls may take after {@code duration}
  * @param writesPerFlush the number of evenly spaced writes per flush interval, of which the last one flushes
  * @param generatorIndex this process runs the feeds whose index modulo {@code generatorCount} is this value
@@ -26,8 +25,7 @@ public record Workload(
         Duration warmUpTime,
         Duration duration,
         boolean prefill,
-        List<Duration> rollOverTimes,
-        Duration openAheadTime,
+        List<RollOver> rollOvers,
         int followerCount,
         int clientCount,
         int threadCount,
@@ -73,9 +71,12 @@ public record Workload(
                 "a flush must have between 1 byte and 1GiB, got %s bytes",
                 largestFlushBytes);
         checkArgument(
-                rollOverTimes.stream().allMatch(time -> time.compareTo(duration) < 0),
+                rollOvers.stream().allMatch(rollOver -> rollOver.time().compareTo(duration) < 0),
                 "--roll-over must be earlier than --duration");
-        rollOverTimes = rollOverTimes.stream().distinct().sorted().toList();
+        rollOvers = rollOvers.stream()
+                .distinct()
+                .sorted(Comparator.comparing(RollOver::time))
+                .toList();
     }
 
     /** Returns the indexes of the feeds that this process runs. */

@@ -35,8 +35,7 @@ class FeedBenchmarkTest {
 
     private final WaitRecorder recorder = new WaitRecorder(List.of(LATE_TIME), LATE_TIME);
     private final MemoryStore store = new MemoryStore();
-    private List<Duration> rollOverTimes = List.of();
-    private Duration openAheadTime = Duration.ZERO;
+    private List<RollOver> rollOvers = List.of();
     private Duration drainTimeout = Duration.ofSeconds(30);
     private List<Fault> faults = List.of();
     private Duration flushInterval = Duration.ofMillis(20);
@@ -57,13 +56,22 @@ class FeedBenchmarkTest {
 
     @Test
     void verifiesEveryByteAcrossARollOverThatWasOpenedAhead() throws Exception {
-        rollOverTimes = List.of(Duration.ofMillis(100));
-        openAheadTime = Duration.ofMillis(60);
+        rollOvers = List.of(new RollOver(Duration.ofMillis(100), Duration.ofMillis(60)));
         FeedReport report = runBenchmark();
         assertThat(report.errors()).isEmpty();
         assertThat(report.flushWait().count()).isEqualTo(20);
         assertThat(report.verifiedBytes()).isEqualTo(2000);
         assertThat(store.lengthsByPath.values()).containsExactly(500, 500, 500, 500);
+    }
+
+    @Test
+    void opensAheadOnlyTheFileOfTheRollOverThatIsNotInline() throws Exception {
+        rollOvers = List.of(
+                new RollOver(Duration.ofMillis(160), Duration.ofMillis(60)),
+                new RollOver(Duration.ofMillis(40), Duration.ZERO));
+        assertThat(runBenchmark().verifiedBytes()).isEqualTo(2000);
+        assertThat(store.inlinePaths).hasSize(2).allMatch(path -> path.endsWith(".1"));
+        assertThat(store.lengthsByPath).hasSize(6);
     }
 
     @Test
@@ -133,8 +141,7 @@ class FeedBenchmarkTest {
                 Duration.ZERO,
                 flushInterval.multipliedBy(10),
                 false,
-                rollOverTimes,
-                openAheadTime,
+                rollOvers,
                 0,
                 1,
                 1,
@@ -149,12 +156,22 @@ class FeedBenchmarkTest {
     private static final class MemoryStore implements FeedStore {
         final Map<String, Integer> lengthsByPath = new ConcurrentHashMap<>();
         final Set<Integer> unflushedWriteSizes = ConcurrentHashMap.newKeySet();
+        final Set<String> inlinePaths = ConcurrentHashMap.newKeySet();
         Function<EventLoop, CompletableFuture<?>> flushResult = _ -> DONE;
         UnaryOperator<byte[]> contentFilter = content -> content;
 
         @Override
         public Client openClient(EventLoop loop) {
-            return (path, _) -> CompletableFuture.completedFuture(new Writer() {
+            return (path, isOpenedAhead) -> {
+                if (!isOpenedAhead) {
+                    inlinePaths.add(path);
+                }
+                return createWriter(loop, path);
+            };
+        }
+
+        private CompletableFuture<Writer> createWriter(EventLoop loop, String path) {
+            return CompletableFuture.completedFuture(new Writer() {
                 @Override
                 public CompletableFuture<?> appendBytes(int lengthBytes, boolean shouldFlush) {
                     lengthsByPath.merge(path, lengthBytes, Integer::sum);

@@ -52,7 +52,6 @@ class WorkloadTest {
                 Duration.ofSeconds(20),
                 true,
                 List.of(),
-                Duration.ZERO,
                 7,
                 1,
                 1,
