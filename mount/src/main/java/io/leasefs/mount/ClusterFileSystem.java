@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -141,6 +142,27 @@ public final class ClusterFileSystem implements FuseOperations {
             return createAttributes(node.id, raiseLengths(node, kernelFile));
         }
         return createAttributes(node.id, node.getStatus());
+    }
+
+    @Override
+    public void refreshLengths(LongFunction<KernelFile> kernelFilesByNodeId) {
+        openFiles.values().stream()
+                .map(file -> file.node)
+                .distinct()
+                .filter(node -> node.identity.isGrowing() && node.isRefreshing.compareAndSet(false, true))
+                .forEach(node -> Thread.startVirtualThread(() -> refreshLength(node, kernelFilesByNodeId.apply(node.id))));
+    }
+
+    private void refreshLength(Node node, KernelFile kernelFile) {
+        long requestNanos = System.nanoTime();
+        try {
+            node.updateStatus(client.getProvenFileStatus(node.identity.inodeId()), requestNanos);
+            raiseLengths(node, kernelFile);
+        } catch (IOException _) {
+            // The next refresh retries, and a stat or read reports the cause.
+        } finally {
+            node.isRefreshing.set(false);
+        }
     }
 
     /** The lookup of this open has just found the node, so the open takes effect at that moment, whatever has changed since. */

@@ -5,6 +5,7 @@ import io.leasefs.client.LeaseFsInputStream;
 import io.leasefs.protocol.ChunkVersion;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** A live file, or a closed file at one length. */
 final class Node {
@@ -40,6 +41,9 @@ final class Node {
     final long directoryId;
 
     final KernelLength kernelLength = new KernelLength();
+
+    /** Whether a periodic request for the length of the live file is pending. */
+    final AtomicBoolean isRefreshing = new AtomicBoolean();
 
     /** Guarded by the {@link NodeTable}. */
     long lookupCount;

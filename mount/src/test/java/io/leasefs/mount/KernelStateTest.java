@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leasefs.client.ClientConfig;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.LeaseFsOutputStream;
+import io.leasefs.testkit.Conditions;
 import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.embedded.EmbeddedCluster;
 import java.lang.foreign.Arena;
@@ -56,8 +57,7 @@ class KernelStateTest {
     }
 
     @Test
-    @ExpectedFailure("an asynchronous read of a live file ends at the length of the latest open or stat")
-    void asynchronousReadAtEndOfLiveFileReturnsNewFlush() throws Throwable {
+    void asynchronousReadsReachNewFlushAndEndOfClosedFileWithoutStat() throws Throwable {
         try (LeaseFsOutputStream output = client.createFile("/live")) {
             output.write(new byte[FLUSH_BYTES]);
             output.flush();
@@ -67,7 +67,24 @@ class KernelStateTest {
             output.write(new byte[FLUSH_BYTES]);
             output.flush();
 
-            assertThat(readAsynchronously(FLUSH_BYTES)).isEqualTo(FLUSH_BYTES);
+            waitForAsynchronousRead(FLUSH_BYTES);
+            output.write(new byte[FLUSH_BYTES]);
+        }
+        waitForAsynchronousRead(2 * FLUSH_BYTES);
+    }
+
+    @Test
+    @ExpectedFailure("the kernel ends an asynchronous read at its own length, which the mount raises after the flush")
+    void asynchronousReadAtEndOfLiveFileReturnsNewFlush() throws Throwable {
+        try (LeaseFsOutputStream output = client.createFile("/live")) {
+            openDescriptor("live", O_DIRECT);
+
+            // A refresh can fall between a flush and its read, but not for all of them.
+            for (long offset = 0; offset < 50 * FLUSH_BYTES; offset += FLUSH_BYTES) {
+                output.write(new byte[FLUSH_BYTES]);
+                output.flush();
+                assertThat(readAsynchronously(offset)).isEqualTo(FLUSH_BYTES);
+            }
         }
     }
 
@@ -91,6 +108,14 @@ class KernelStateTest {
                 arena.allocateFrom(mountProcess.getMountPoint().resolve(path).toString()),
                 flags);
         checkState(descriptor >= 0, "cannot open %s", path);
+    }
+
+    private void waitForAsynchronousRead(long offset) throws Throwable {
+        long deadlineNanos = System.nanoTime() + Conditions.TIMEOUT.toNanos();
+        while (readAsynchronously(offset) != FLUSH_BYTES) {
+            assertThat(deadlineNanos - System.nanoTime()).as("the time left to read offset %d", offset).isPositive();
+            Thread.sleep(50);
+        }
     }
 
     /** Reads {@code FLUSH_BYTES} at {@code offset} with Linux AIO, and returns the byte count. */

@@ -136,7 +136,7 @@ final class FuseCallbacks {
 
     void getAttributes(long request, long nodeId, long fileInfo) {
         answerRequest(request, arena -> {
-            Attributes attributes = operations.getAttributes(nodeId, createKernelFile(arena, nodeId));
+            Attributes attributes = operations.getAttributes(nodeId, createKernelFile(nodeId));
             MemorySegment stat = arena.allocate(STAT_BYTES, Long.BYTES);
             fillStat(stat, attributes);
             library.replyAttributes.callWith(request, stat, /* timeoutSeconds */ 0.0);
@@ -147,8 +147,9 @@ final class FuseCallbacks {
      * Only a store of bytes raises a length. The kernel raises it before it copies them, so a store from the null address
      * fails with EFAULT after that, and changes no page. libfuse's function for a store would print that error.
      */
-    private KernelFile createKernelFile(Arena arena, long nodeId) {
+    private KernelFile createKernelFile(long nodeId) {
         return length -> {
+            try (Arena arena = Arena.ofConfined()) {
             MemorySegment header = arena.allocate(STORE_HEADER_BYTES, Long.BYTES);
             header.set(JAVA_INT, 0, STORE_HEADER_BYTES + 1); // len
             header.set(JAVA_INT, 4, NOTIFY_STORE); // error
@@ -157,7 +158,12 @@ final class FuseCallbacks {
             header.set(JAVA_INT, 32, 1); // size
             MemorySegment vector = arena.allocateFrom(JAVA_LONG, header.address(), STORE_HEADER_BYTES, 0, 1);
             library.writeVector.callWith((int) library.getDevice.callWith(session), vector, 2);
+            }
         };
+    }
+
+    void refreshLengths() {
+        operations.refreshLengths(this::createKernelFile);
     }
 
     void getCapacity(long request, long nodeId) {
@@ -176,7 +182,7 @@ final class FuseCallbacks {
 
     void openFile(long request, long nodeId, MemorySegment fileInfo) {
         answerRequest(request, arena -> {
-            FileHandle handle = operations.openFile(nodeId, createKernelFile(arena, nodeId));
+            FileHandle handle = operations.openFile(nodeId, createKernelFile(nodeId));
             fileInfo.set(JAVA_INT, FILE_FLAGS_OFFSET, handle.isCached() ? KEEP_CACHE_FLAG : DIRECT_IO_FLAG);
             fileInfo.set(JAVA_LONG, FILE_HANDLE_OFFSET, handle.handleId());
             if (library.replyOpen.callWith(request, fileInfo) != 0) {

@@ -2,6 +2,7 @@ package io.leasefs.mount.fuse;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,9 @@ public interface FuseOperations {
     void forgetNode(long nodeId, long lookupCount);
 
     Attributes getAttributes(long nodeId, KernelFile kernelFile) throws IOException;
+
+    /** Starts to raise the kernel's length of each open file that may have grown, and does not wait for that. */
+    void refreshLengths(LongFunction<KernelFile> kernelFilesByNodeId);
 
     FileHandle openFile(long nodeId, KernelFile kernelFile) throws IOException;
 

@@ -8,11 +8,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Splitter;
 import com.google.common.escape.Escaper;
 import com.google.common.escape.Escapers;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -26,6 +28,9 @@ import java.util.function.Consumer;
 public final class FuseSession {
     /** A request occupies a thread while it waits for a server, so only idle threads are limited. */
     private static final int MAX_IDLE_THREAD_COUNT = 128;
+
+    /** The kernel ends an asynchronous read at its own length of the file, without a request. */
+    private static final Duration LENGTH_REFRESH_INTERVAL = Duration.ofMillis(500);
 
     private static final int FUSE_ARGS_BYTES = 24;
     private static final int FUSE_BUF_BYTES = 64;
@@ -82,6 +87,7 @@ public final class FuseSession {
         callbacks.setSession(session);
         var mounted = new FuseSession(library, session, directory);
         mounted.startThread();
+        Thread.ofPlatform().name("fuse-lengths").daemon().start(() -> mounted.refreshLengths(callbacks));
         return mounted;
     }
 
@@ -123,6 +129,12 @@ public final class FuseSession {
         arguments.set(JAVA_INT, 0, texts.size());
         arguments.set(ADDRESS, Long.BYTES, pointers);
         return arguments;
+    }
+
+    private void refreshLengths(FuseCallbacks callbacks) {
+        while (!Uninterruptibles.awaitUninterruptibly(unmounted, LENGTH_REFRESH_INTERVAL)) {
+            callbacks.refreshLengths();
+        }
     }
 
     private void startThread() {
