@@ -43,6 +43,7 @@ public final class AsyncWriter {
      */
     public void startPacket(CaptureTime time) {
         writer.buffer.startPacket(Objects.requireNonNull(time));
+        writer.getPaceMeter().recordFrame();
     }
 
     /** Makes the end of all earlier writes a flush point, and returns it once it is durable on three servers. */

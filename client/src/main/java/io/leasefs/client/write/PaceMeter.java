@@ -28,6 +28,12 @@ final class PaceMeter {
     /** The backlog of a live input is what its source has made since it started. One that is this far ahead only began slowly. */
     private static final long MAX_LEAD_NANOS = Duration.ofSeconds(2).toNanos();
 
+    /** A source pauses for longer between two frames, and a saturated link for less between two segments. */
+    private static final long MIN_FRAME_PAUSE_NANOS = Duration.ofMillis(10).toNanos();
+
+    /** An input that has neither frames nor pauses is a feed up to this rate, as a sensor or a log is. */
+    private static final long MAX_CONTINUOUS_BYTES_PER_SECOND = 1 << 20;
+
     private static final int RATE_SAMPLE_COUNT = 4;
     private static final long MAX_PACE_AGE_NANOS = Duration.ofMillis(500).toNanos();
 
@@ -47,6 +53,10 @@ final class PaceMeter {
 
     private long idleStartNanos;
     private long idleNanos;
+
+    /** The part of {@code idleNanos} in pauses below {@link #MIN_FRAME_PAUSE_NANOS}. */
+    private long shortPauseNanos;
+
     private long bytesPerSecond;
 
     /** Consecutive periods of each kind. */
@@ -59,6 +69,7 @@ final class PaceMeter {
     private boolean isMeasured;
     private boolean isAheadOfAnyFeed;
     private boolean isEnded;
+    private volatile boolean hasFrames;
 
     PaceMeter(FeedHistory history, WriterRole role, long startOffset) {
         this.history = history;
@@ -70,6 +81,11 @@ final class PaceMeter {
     /** Returns the same object until there is something new to tell a chunk server. */
     StreamPace getPace() {
         return pace;
+    }
+
+    /** Records that the stream is in a media container, whose source may pace its bytes evenly. Any thread may call it. */
+    void recordFrame() {
+        hasFrames = true;
     }
 
     /** Returns whether an overload may slow the stream, but never ends it. */
@@ -190,7 +206,9 @@ final class PaceMeter {
             startNanos = nowNanos;
             periodStartNanos = nowNanos;
         } else if (!wasBlocked) {
-            idleNanos += nowNanos - idleStartNanos;
+            long pauseNanos = nowNanos - idleStartNanos;
+            idleNanos += pauseNanos;
+            shortPauseNanos += pauseNanos < MIN_FRAME_PAUSE_NANOS ? pauseNanos : 0;
         }
         if (nowNanos - periodStartNanos >= PERIOD_NANOS) {
             finishPeriod(nowNanos - periodStartNanos);
@@ -203,6 +221,13 @@ final class PaceMeter {
 
     private void finishPeriod(long durationNanos) {
         long sampledRate = (long) (periodBytes * 1e9 / durationNanos);
+        if (role.kind() == WriterRole.Kind.LIVE_INPUT
+                && !hasFrames
+                && !isMeasured
+                && sampledRate > MAX_CONTINUOUS_BYTES_PER_SECOND) {
+            // The stream waits for its link, and not for its source.
+            idleNanos -= shortPauseNanos;
+        }
         if (idleNanos >= durationNanos / IDLE_DIVISOR && sampledRate <= 2 * Protocols.MAX_FEED_BYTES_PER_SECOND) {
             busyPeriodCount = 0;
             maxPeriodBytes = (long) (Math.max(1, durationNanos / 1e9) * Protocols.MAX_FEED_BYTES_PER_SECOND);
@@ -217,6 +242,7 @@ final class PaceMeter {
         }
         periodBytes = 0;
         idleNanos = 0;
+        shortPauseNanos = 0;
     }
 
     /** The last period of a catch-up is partly idle, so one sample may at most double a known rate. */

@@ -6,7 +6,6 @@ import io.leasefs.client.write.WriteBuffer.Blockage;
 import io.leasefs.protocol.wire.AllocatePipeline;
 import io.leasefs.protocol.wire.CreateFile;
 import io.leasefs.protocol.wire.StreamPace.Kind;
-import io.leasefs.testkit.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -115,14 +114,27 @@ class PaceMeterTest {
 
     /** The link delivers 12.5 MiB/s in segments of 64 KiB, and the gateway is idle between them, as it is for a camera. */
     @Test
-    @ExpectedFailure(
-            "a chunked upload that its link holds below 16 MiB/s counts as a recording, and can fill the cluster")
     void takesChunkedUploadThatItsLinkLimitsForBulk() {
         meter = new PaceMeter(history, WriterRole.forLiveInput("/exports/archive.tar"), 0);
 
         writeBlocks(12_000, 64 << 10, 5, 0);
 
         assertThat(describeLoad().getIsBulk()).isTrue();
+    }
+
+    /** An evenly paced container, a sensor, and raw frames at 60 per second. */
+    @ParameterizedTest
+    @CsvSource({"true, 65536, 5", "false, 1000, 1", "false, 200000, 16"})
+    void takesLiveInputWithFramesOrPausesOrLowRateForFeed(boolean hasFrames, int blockBytes, int intervalMillis) {
+        meter = new PaceMeter(history, WriterRole.forLiveInput("/camera"), 0);
+        if (hasFrames) {
+            meter.recordFrame();
+        }
+
+        writeBlocks(5000 / intervalMillis, blockBytes, intervalMillis, 0);
+
+        assertThat(meter.getPace().getKind()).isEqualTo(Kind.FEED);
+        assertThat(describeLoad().getIsBulk()).isFalse();
     }
 
     @ParameterizedTest
