@@ -13,6 +13,7 @@ import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.ListChanges;
 import io.leasefs.protocol.wire.MetadataRequest;
 import java.io.IOException;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,8 +27,9 @@ import org.jspecify.annotations.Nullable;
  * an event. One call may be pending at a time.
  */
 public final class ChangeFeed {
-    /** The generation, the sequence number and a hash of the cluster's id, which the cursors of release 0.4.0 lack. */
-    private static final Pattern CURSOR = Pattern.compile("([0-9]{1,9})-([0-9]{1,18})(?:-([0-9a-f]{8}))?");
+    /** The generation, the sequence number, a hash of the cluster's id and the history id. Release 0.4.0 supplies only the first two. */
+    private static final Pattern CURSOR =
+            Pattern.compile("([0-9]{1,9})-([0-9]{1,18})(?:-([0-9a-f]{8})(?:-([0-9a-f]{8}))?)?");
 
     /** An event, with the cursor from which a later feed continues after it. */
     public record Change(String cursor, ChangeEvent event) {
@@ -63,16 +65,22 @@ public final class ChangeFeed {
         this.client = client;
         this.path = path;
         Matcher fields = CURSOR.matcher(cursor);
-        checkArgument(fields.matches() || cursor.isEmpty(), "a cursor has the form 0-123-89abcdef, as in an event");
+        checkArgument(
+                fields.matches() || cursor.isEmpty(), "a cursor has the form 0-123-89abcdef-01234567, as in an event");
         clusterHash = Hashing.crc32c().hashString(client.getClusterId(), UTF_8).toString();
         isCursorForeign =
                 !cursor.isEmpty() && fields.group(3) != null && !fields.group(3).equals(clusterHash);
-        this.cursor = cursor.isEmpty()
-                ? null
-                : ChangeCursor.newBuilder()
-                        .setGeneration(Integer.parseInt(fields.group(1)))
-                        .setSequenceNumber(Long.parseLong(fields.group(2)))
-                        .build();
+        this.cursor = cursor.isEmpty() ? null : parseCursor(fields);
+    }
+
+    private static ChangeCursor parseCursor(Matcher fields) {
+        ChangeCursor.Builder position = ChangeCursor.newBuilder()
+                .setGeneration(Integer.parseInt(fields.group(1)))
+                .setSequenceNumber(Long.parseLong(fields.group(2)));
+        if (fields.group(4) != null) {
+            position.setHistoryId(HexFormat.fromHexDigits(fields.group(4)));
+        }
+        return position.build();
     }
 
     public static boolean isValidCursor(String cursor) {
@@ -82,7 +90,7 @@ public final class ChangeFeed {
     /** Returns the cursor after all that has been read, or the empty string before the first read of a feed without one. */
     public String getCursor() {
         ChangeCursor position = cursor;
-        return position == null ? "" : formatCursor(position.getGeneration(), position.getSequenceNumber());
+        return position == null ? "" : formatCursor(position, position.getSequenceNumber());
     }
 
     /**
@@ -110,8 +118,7 @@ public final class ChangeFeed {
                     cursor = page.getNextCursor();
                     return page.getEventsList().stream()
                             .map(event -> new Change(
-                                    formatCursor(page.getNextCursor().getGeneration(), event.getNextSequenceNumber()),
-                                    event))
+                                    formatCursor(page.getNextCursor(), event.getNextSequenceNumber()), event))
                             .toList();
                 });
     }
@@ -121,7 +128,8 @@ public final class ChangeFeed {
         return BlockingCalls.waitForResult(readChanges());
     }
 
-    private String formatCursor(int generation, long sequenceNumber) {
-        return generation + "-" + sequenceNumber + "-" + clusterHash;
+    private String formatCursor(ChangeCursor position, long sequenceNumber) {
+        return position.getGeneration() + "-" + sequenceNumber + "-" + clusterHash
+                + (position.hasHistoryId() ? "-" + HexFormat.of().toHexDigits(position.getHistoryId()) : "");
     }
 }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.leasefs.client.ChangeFeed;
 import io.leasefs.client.ClientConfig;
 import io.leasefs.client.LeaseFsClient;
-import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.embedded.EmbeddedCluster;
 import java.io.IOException;
 import java.util.List;
@@ -21,15 +20,18 @@ class ForeignCursorTest {
             List<ChangeFeed.Change> changes = readChanges(client, "0-0");
             assertThat(changes).hasSize(2);
             String cursor = changes.getFirst().cursor();
-            String foreignCursor = cursor.replaceFirst("-[0-9a-f]{8}$", "-0123abcd");
 
             assertThat(readChanges(client, cursor)).containsExactly(changes.getLast());
-            assertThatThrownBy(() -> readChanges(client, foreignCursor)).hasMessageContaining("not of this cluster");
+            assertThat(readChanges(client, cursor.replaceFirst("-[0-9a-f]{8}$", "")))
+                    .containsExactly(changes.getLast());
+            for (String field : List.of("-[0-9a-f]{8}$", "-[0-9a-f]{8}(?=-)")) {
+                assertThatThrownBy(() -> readChanges(client, cursor.replaceFirst(field, "-0123abcd")))
+                        .hasMessageContaining("not of this cluster");
+            }
         }
     }
 
     @Test
-    @ExpectedFailure("a cursor identifies a cluster by cluster.id alone")
     void refusesCursorOfEarlierClusterWithSameId() throws Exception {
         String cursor;
         try (var cluster = new EmbeddedCluster(false);

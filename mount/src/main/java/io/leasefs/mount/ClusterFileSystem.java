@@ -150,7 +150,8 @@ public final class ClusterFileSystem implements FuseOperations {
                 .map(file -> file.node)
                 .distinct()
                 .filter(node -> node.identity.isGrowing() && node.isRefreshing.compareAndSet(false, true))
-                .forEach(node -> Thread.startVirtualThread(() -> refreshLength(node, kernelFilesByNodeId.apply(node.id))));
+                .forEach(node ->
+                        Thread.startVirtualThread(() -> refreshLength(node, kernelFilesByNodeId.apply(node.id))));
     }
 
     private void refreshLength(Node node, KernelFile kernelFile) {

@@ -113,7 +113,9 @@ class KernelStateTest {
     private void waitForAsynchronousRead(long offset) throws Throwable {
         long deadlineNanos = System.nanoTime() + Conditions.TIMEOUT.toNanos();
         while (readAsynchronously(offset) != FLUSH_BYTES) {
-            assertThat(deadlineNanos - System.nanoTime()).as("the time left to read offset %d", offset).isPositive();
+            assertThat(deadlineNanos - System.nanoTime())
+                    .as("the time left to read offset %d", offset)
+                    .isPositive();
             Thread.sleep(50);
         }
     }

@@ -38,7 +38,7 @@ public final class WatchCommand extends ClientCommand {
     @Override
     protected void validateOptions() {
         if (!ChangeFeed.isValidCursor(cursor)) {
-            throw createUsageError("--cursor has the form 0-123-89abcdef, as in an event");
+            throw createUsageError("--cursor has the form 0-123-89abcdef-01234567, as in an event");
         }
         if (printsCursor && (isJson || !cursor.isEmpty())) {
             throw createUsageError("--print-cursor excludes --cursor and --json");

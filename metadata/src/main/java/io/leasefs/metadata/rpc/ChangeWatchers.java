@@ -2,6 +2,7 @@ package io.leasefs.metadata.rpc;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.hash.Hashing;
 import io.leasefs.metadata.log.Responses;
 import io.leasefs.metadata.namespace.ChangeLog;
 import io.leasefs.metadata.namespace.LogFormat;
@@ -47,12 +48,15 @@ final class ChangeWatchers {
     /** Half of a connection's pending calls, so that a gateway's watchers leave room for its recordings. */
     private static final int MAX_WATCHERS_PER_CONNECTION = 2048;
 
+    private static final String FOREIGN_CURSOR_REASON = "is not of this cluster, or a restore has undone events since";
+
     private final EventLoop loop;
     private final MetadataState state;
     private final ChangeLog log;
     private final ArrayDeque<Watcher> watchers = new ArrayDeque<>();
     private final Multiset<Connection<?>> connections = HashMultiset.create();
     private final Long2ObjectLinkedOpenHashMap<List<ChangeEvent>> parsedBlocks = new Long2ObjectLinkedOpenHashMap<>();
+    private @Nullable Integer historyId;
     private int parsedGeneration;
     private boolean isTickScheduled;
     private int remainingBudget;
@@ -86,7 +90,7 @@ final class ChangeWatchers {
         this.log = state.getNamespace().getChangeLog();
     }
 
-    /** Answers exactly once, inline or later. The caller has passed a read barrier. */
+    /** Answers exactly once, inline or later. The caller has passed a read barrier, and the state has its signing salt. */
     void handleRequest(Connection<?> connection, ListChanges request, Consumer<MetadataResponse> callback) {
         String path;
         try {
@@ -98,6 +102,10 @@ final class ChangeWatchers {
         }
         if (!request.hasCursor()) {
             callback.accept(createResponse(ChangePage.newBuilder(), log.getNextSequenceNumber()));
+            return;
+        }
+        if (request.getCursor().hasHistoryId() && request.getCursor().getHistoryId() != getHistoryId()) {
+            callback.accept(createCursorFailure(FOREIGN_CURSOR_REASON));
             return;
         }
         connections.add(connection);
@@ -162,7 +170,7 @@ final class ChangeWatchers {
     private @Nullable MetadataResponse findResponse(Watcher watcher, long nowNanos) {
         long endNumber = log.getNextSequenceNumber();
         if (watcher.generation != state.getIdAllocator().getGeneration() || watcher.sequenceNumber > endNumber) {
-            return createCursorFailure("is not of this cluster, or a restore has undone events since");
+            return createCursorFailure(FOREIGN_CURSOR_REASON);
         }
         if (watcher.sequenceNumber < log.getFirstSequenceNumber()) {
             return createCursorFailure("is too old, so the events after it are no longer known");
@@ -238,8 +246,19 @@ final class ChangeWatchers {
     private MetadataResponse createResponse(ChangePage.Builder page, long nextSequenceNumber) {
         page.getNextCursorBuilder()
                 .setGeneration(state.getIdAllocator().getGeneration())
-                .setSequenceNumber(nextSequenceNumber);
+                .setSequenceNumber(nextSequenceNumber)
+                .setHistoryId(getHistoryId());
         return MetadataResponse.newBuilder().setChangePage(page).build();
+    }
+
+    /** The signing salt is the state's only permanent random value. Its hash does not reveal it. */
+    private int getHistoryId() {
+        if (historyId == null) {
+            historyId = Hashing.sha256()
+                    .hashBytes(state.getTokens().getSigningSalt().toByteArray())
+                    .asInt();
+        }
+        return historyId;
     }
 
     private static MetadataResponse createCursorFailure(String reason) {

@@ -167,8 +167,11 @@ final class RequestHandler {
             case LIST_FEED_DIRECTORIES, LIST_QUOTAS_AFTER_DIRECTORY_ID, LIST_MULTIPART_UPLOADS, LIST_PARTS ->
                 answerRead(caller, response -> response);
             case LIST_CHANGES ->
-                runAfterBarrier(caller, () -> watchers.handleRequest(connection, request.getListChanges(), callback));
-            case CREATE_READ_LINK, GET_S3_CREDENTIALS, GET_S3_WRITE_CREDENTIALS -> prepareSigning(caller);
+                runWithSigningSalt(
+                        caller, () -> watchers.handleRequest(connection, request.getListChanges(), callback));
+            // The access filter then signs.
+            case CREATE_READ_LINK, GET_S3_CREDENTIALS, GET_S3_WRITE_CREDENTIALS ->
+                runWithSigningSalt(caller, () -> callback.accept(Responses.SUCCESS));
             case GET_STATUS, REDEEM_READ_LINK, REDEEM_S3_SIGNATURE, BODY_NOT_SET ->
                 callback.accept(Responses.wrapFailure(
                         LeaseFsException.createFailure(ErrorCode.INVALID_ARGUMENT, "the request has no known type")));
@@ -185,16 +188,22 @@ final class RequestHandler {
                 response -> callback.accept(addSessionSettings(response)));
     }
 
-    /** Succeeds once the state has a signing salt. The access filter then signs. */
-    private void prepareSigning(Caller caller) {
+    /** Runs {@code action} once the state is current and has a signing salt. */
+    private void runWithSigningSalt(Caller caller, Runnable action) {
         if (state.getTokens().getSigningSalt().isEmpty()) {
             editBatcher.proposeEdit(
                     Edit.newBuilder()
                             .setSigningSalt(Token.generateToken().computeHash())
                             .build(),
-                    caller.callback());
+                    response -> {
+                        if (response.hasFailure()) {
+                            caller.callback().accept(response);
+                        } else {
+                            runAfterBarrier(caller, action);
+                        }
+                    });
         } else {
-            answerRead(caller, response -> response);
+            runAfterBarrier(caller, action);
         }
     }
 

@@ -150,14 +150,14 @@ final class FuseCallbacks {
     private KernelFile createKernelFile(long nodeId) {
         return length -> {
             try (Arena arena = Arena.ofConfined()) {
-            MemorySegment header = arena.allocate(STORE_HEADER_BYTES, Long.BYTES);
-            header.set(JAVA_INT, 0, STORE_HEADER_BYTES + 1); // len
-            header.set(JAVA_INT, 4, NOTIFY_STORE); // error
-            header.set(JAVA_LONG, 16, nodeId); // nodeid
-            header.set(JAVA_LONG, 24, length - 1); // offset
-            header.set(JAVA_INT, 32, 1); // size
-            MemorySegment vector = arena.allocateFrom(JAVA_LONG, header.address(), STORE_HEADER_BYTES, 0, 1);
-            library.writeVector.callWith((int) library.getDevice.callWith(session), vector, 2);
+                MemorySegment header = arena.allocate(STORE_HEADER_BYTES, Long.BYTES);
+                header.set(JAVA_INT, 0, STORE_HEADER_BYTES + 1); // len
+                header.set(JAVA_INT, 4, NOTIFY_STORE); // error
+                header.set(JAVA_LONG, 16, nodeId); // nodeid
+                header.set(JAVA_LONG, 24, length - 1); // offset
+                header.set(JAVA_INT, 32, 1); // size
+                MemorySegment vector = arena.allocateFrom(JAVA_LONG, header.address(), STORE_HEADER_BYTES, 0, 1);
+                library.writeVector.callWith((int) library.getDevice.callWith(session), vector, 2);
             }
         };
     }
