@@ -1,5 +1,6 @@
 package io.leasefs.benchmarks;
 
+import io.leasefs.benchmarks.emulation.SocketRelay;
 import io.leasefs.benchmarks.emulation.CommandObserver;
 import io.leasefs.benchmarks.emulation.EmulatedChunkServers;
 import io.leasefs.benchmarks.emulation.EmulatedWriters;
@@ -28,6 +29,7 @@ import picocli.CommandLine.Parameters;
             EmulateCommand.NamespaceCommand.class,
             EmulateCommand.ChunkServersCommand.class,
             EmulateCommand.WritersCommand.class,
+            EmulateCommand.SocketsCommand.class,
             EmulateCommand.CountLeasesCommand.class
         })
 final class EmulateCommand {
@@ -119,6 +121,14 @@ final class EmulateCommand {
             try (var _ = new EmulatedWriters(loadClientConfig(), startIndex, endIndex)) {
                 System.in.transferTo(OutputStream.nullOutputStream());
             }
+        }
+    }
+
+    @Command(name = "sockets", hidden = true, description = "Hold the sockets of the parent's sessions, until stdin ends.")
+    static final class SocketsCommand extends Subcommand {
+        @Override
+        protected void runCommand() throws IOException {
+            SocketRelay.runRelay(loadClientConfig(), System.in, System.out);
         }
     }
 

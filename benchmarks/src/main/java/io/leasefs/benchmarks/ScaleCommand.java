@@ -23,9 +23,6 @@ abstract class ScaleCommand extends ReportCommand {
     /** Gives each day directory a file. */
     private static final long MIN_CHUNK_COUNT = 1000;
 
-    /** Each session has a socket to every metadata server, beside those of the emulated chunk servers. */
-    private static final int MAX_SESSION_COUNT = 2000;
-
     @Mixin
     ClusterSizeOptions sizeOptions = new ClusterSizeOptions();
 
@@ -67,9 +64,9 @@ abstract class ScaleCommand extends ReportCommand {
     }
 
     final void checkSessionCount(int sessionCount) {
-        if (sessionCount < 1 || sessionCount > Math.min(MAX_SESSION_COUNT, sizeOptions.leaseCount)) {
-            throw createUsageError("--sessions must be between 1 and %d, and at most --leases %d, got %d"
-                    .formatted(MAX_SESSION_COUNT, sizeOptions.leaseCount, sessionCount));
+        if (sessionCount < 1 || sessionCount > sizeOptions.leaseCount) {
+            throw createUsageError("--sessions must be between 1 and --leases %d, got %d"
+                    .formatted(sizeOptions.leaseCount, sessionCount));
         }
     }
 

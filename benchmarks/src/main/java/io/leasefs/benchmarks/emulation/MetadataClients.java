@@ -1,5 +1,6 @@
 package io.leasefs.benchmarks.emulation;
 
+import io.leasefs.protocol.runtime.Network;
 import com.google.common.collect.Iterators;
 import io.leasefs.client.ClientConfig;
 import io.leasefs.client.metadata.MetadataClient;
@@ -34,8 +35,12 @@ public final class MetadataClients implements AutoCloseable {
     }
 
     MetadataClient createClient(ClientLoop loop) {
+        return createClient(loop, network);
+    }
+
+    MetadataClient createClient(ClientLoop loop, Network clientNetwork) {
         return new MetadataClient(
-                loop, network, config.metadataAddresses(), config.token(), config.operationTimeout(), _ -> {});
+                loop, clientNetwork, config.metadataAddresses(), config.token(), config.operationTimeout(), _ -> {});
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.leasefs.benchmarks.scale;
 
+import io.leasefs.protocol.runtime.Network;
+import io.leasefs.benchmarks.emulation.RelayedNetwork;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
@@ -42,11 +44,17 @@ final class ScaleCluster implements Closeable {
     /** A writer holds three sockets while there is no leader, and a process has a limited number. */
     private static final int WRITERS_PER_PROCESS = 4500;
 
+    /** Each session has a socket to every metadata server. Beyond this many, child processes hold those sockets. */
+    private static final int SESSIONS_PER_PROCESS = 2000;
+
     // The heap sizing rule of docs/guides/sizing.md, for files of 60 chunks.
     private static final long BASE_HEAP_BYTES = 512 << 20;
     private static final long HEAP_BYTES_PER_CHUNK = 36;
     private static final long HEAP_BYTES_PER_CONNECTION = 64 << 10;
     private static final long HEAP_BYTES_PER_FEED = 20 << 10;
+
+    /** The heap has room for this many sessions of feeds. */
+    private static final int MAX_CONNECTION_COUNT = 10_000;
 
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
 
@@ -107,7 +115,7 @@ final class ScaleCluster implements Closeable {
         return BASE_HEAP_BYTES
                 + HEAP_BYTES_PER_CHUNK * size.chunkCount()
                 + HEAP_BYTES_PER_FEED * feedCount
-                + HEAP_BYTES_PER_CONNECTION * (size.chunkServerCount() + size.leaseCount());
+                + HEAP_BYTES_PER_CONNECTION * (size.chunkServerCount() + size.leaseCount() + Math.min(feedCount, MAX_CONNECTION_COUNT));
     }
 
     void printProgress(String step) {
@@ -133,7 +141,15 @@ final class ScaleCluster implements Closeable {
     /** Starts the feeds in {@code sessionCount} sessions, and waits until each has its reserves. */
     EmulatedIngestServers startFeeds(int sessionCount) throws IOException {
         printProgress("Starting %d feeds in %d sessions".formatted(feedCount, sessionCount));
-        var feeds = new EmulatedIngestServers(clientConfig, chunkServers, feedCount, sessionCount);
+        List<Network> relays = new ArrayList<>();
+        while (sessionCount > SESSIONS_PER_PROCESS && relays.size() * SESSIONS_PER_PROCESS < sessionCount) {
+            ProcessBuilder builder = createCommand("bench", "emulate", "sockets");
+            builder.environment().put("LEASEFS_JAVA_OPTIONS", "-Xmx512m");
+            var relay = new RelayedNetwork(builder.start());
+            resources.register(relay::close);
+            relays.add(relay);
+        }
+        var feeds = new EmulatedIngestServers(clientConfig, relays, chunkServers, feedCount, sessionCount);
         resources.register(feeds::close);
         feeds.startFeeds();
         waitForFeeds(feeds);
