@@ -1,9 +1,9 @@
 package io.leasefs.benchmarks;
 
-import io.leasefs.benchmarks.emulation.SocketRelay;
 import io.leasefs.benchmarks.emulation.CommandObserver;
 import io.leasefs.benchmarks.emulation.EmulatedChunkServers;
 import io.leasefs.benchmarks.emulation.EmulatedWriters;
+import io.leasefs.benchmarks.emulation.SocketRelay;
 import io.leasefs.benchmarks.emulation.SyntheticImage;
 import io.leasefs.cli.common.Subcommand;
 import io.leasefs.cli.node.NodeConfigFiles;
@@ -124,7 +124,10 @@ final class EmulateCommand {
         }
     }
 
-    @Command(name = "sockets", hidden = true, description = "Hold the sockets of the parent's sessions, until stdin ends.")
+    @Command(
+            name = "sockets",
+            hidden = true,
+            description = "Hold the sockets of the parent's sessions, until stdin ends.")
     static final class SocketsCommand extends Subcommand {
         @Override
         protected void runCommand() throws IOException {

@@ -1,9 +1,9 @@
 package io.leasefs.benchmarks.emulation;
 
-import io.leasefs.protocol.runtime.Network;
-import io.leasefs.client.metadata.MetadataClient;
 import io.leasefs.client.ClientConfig;
+import io.leasefs.client.metadata.MetadataClient;
 import io.leasefs.client.runtime.ClientLoop;
+import io.leasefs.protocol.runtime.Network;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,12 +22,18 @@ public final class EmulatedIngestServers implements AutoCloseable {
 
     /** Creates the clients, and starts no feed. Their sockets are in this process if {@code relays} is empty. */
     public EmulatedIngestServers(
-            ClientConfig config, List<Network> relays, EmulatedChunkServers chunkServers, int feedCount, int sessionCount) {
+            ClientConfig config,
+            List<Network> relays,
+            EmulatedChunkServers chunkServers,
+            int feedCount,
+            int sessionCount) {
         clients = new MetadataClients(
                 config, Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREAD_COUNT));
         for (int index = 0; index < sessionCount; index++) {
             ClientLoop loop = clients.selectLoop();
-            MetadataClient client = relays.isEmpty() ? clients.createClient(loop) : clients.createClient(loop, relays.get(index % relays.size()));
+            MetadataClient client = relays.isEmpty()
+                    ? clients.createClient(loop)
+                    : clients.createClient(loop, relays.get(index % relays.size()));
             servers.add(new EmulatedIngestServer(loop.getEventLoop(), client, chunkServers, progress));
         }
         for (int feedIndex = 0; feedIndex < feedCount; feedIndex++) {

@@ -1,10 +1,10 @@
 package io.leasefs.benchmarks.emulation;
 
-import io.leasefs.protocol.runtime.Network;
 import com.google.common.collect.Iterators;
 import io.leasefs.client.ClientConfig;
 import io.leasefs.client.metadata.MetadataClient;
 import io.leasefs.client.runtime.ClientLoop;
+import io.leasefs.protocol.runtime.Network;
 import io.leasefs.protocol.transport.EventLoopPool;
 import io.leasefs.protocol.transport.SocketNetwork;
 import io.netty.buffer.ByteBufAllocator;

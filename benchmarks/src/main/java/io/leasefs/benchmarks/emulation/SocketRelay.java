@@ -37,7 +37,8 @@ public final class SocketRelay {
         try (var loopPool = new EventLoopPool("socket-relay", 1);
                 var network = config.createNetwork()) {
             var relay = new SocketRelay(loopPool.getLoops().getFirst(), network, new RelayPipe(output));
-            RelayPipe.readFrames(input, (id, kind, body) -> relay.loop.execute(() -> relay.handleFrame(id, kind, body)));
+            RelayPipe.readFrames(
+                    input, (id, kind, body) -> relay.loop.execute(() -> relay.handleFrame(id, kind, body)));
         }
     }
 

@@ -1,7 +1,5 @@
 package io.leasefs.benchmarks.scale;
 
-import io.leasefs.protocol.runtime.Network;
-import io.leasefs.benchmarks.emulation.RelayedNetwork;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
@@ -10,6 +8,7 @@ import io.leasefs.benchmarks.emulation.ClusterSize;
 import io.leasefs.benchmarks.emulation.EmulatedChunkServers;
 import io.leasefs.benchmarks.emulation.EmulatedIngestServers;
 import io.leasefs.benchmarks.emulation.MetadataClients;
+import io.leasefs.benchmarks.emulation.RelayedNetwork;
 import io.leasefs.benchmarks.emulation.SyntheticImage;
 import io.leasefs.benchmarks.emulation.SyntheticNamespace;
 import io.leasefs.cli.cluster.ClusterSettings;
@@ -20,6 +19,7 @@ import io.leasefs.cli.common.Deadline;
 import io.leasefs.cli.node.NodeConfigFiles;
 import io.leasefs.client.ClientConfig;
 import io.leasefs.client.metadata.MetadataClient;
+import io.leasefs.protocol.runtime.Network;
 import io.leasefs.protocol.security.NodeRole;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.ChunkServerStatus;
@@ -115,7 +115,8 @@ final class ScaleCluster implements Closeable {
         return BASE_HEAP_BYTES
                 + HEAP_BYTES_PER_CHUNK * size.chunkCount()
                 + HEAP_BYTES_PER_FEED * feedCount
-                + HEAP_BYTES_PER_CONNECTION * (size.chunkServerCount() + size.leaseCount() + Math.min(feedCount, MAX_CONNECTION_COUNT));
+                + HEAP_BYTES_PER_CONNECTION
+                        * (size.chunkServerCount() + size.leaseCount() + Math.min(feedCount, MAX_CONNECTION_COUNT));
     }
 
     void printProgress(String step) {

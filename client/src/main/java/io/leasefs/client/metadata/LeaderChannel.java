@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Most clients of a failed leader have only a renewal pending, which can wait for a part of the lease timeout. They
  * search after a random delay and one server at a time, because a connection costs as much as hundreds of calls.
+ *
+ * <p>Servers with many clients name an interval, at which all of them together cannot fill a link. Pings keep it, and repeated
+ * attempts back off to it. Only the first ping of a search is exempt, and a client whose followers announce their election needs none.
  */
 final class LeaderChannel implements MetadataPeer.Listener {
     private static final long TICK_NANOS = Duration.ofMillis(50).toNanos();
@@ -58,6 +61,10 @@ final class LeaderChannel implements MetadataPeer.Listener {
     private final List<String> configuredAddresses;
     private final MembershipWatcher membershipWatcher;
     private final ProbeDelay probeDelay = new ProbeDelay();
+
+    /** Keeps clients that start to wait together from pinging together. It is 0 until the loop has drawn it. */
+    private double intervalFactor;
+
     private Membership membership = Membership.getDefaultInstance();
     private @Nullable MetadataPeer leader;
     private EventLoop.@Nullable Timer tickTimer;
@@ -319,7 +326,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
     private void probePeers(MetadataCall call) {
         long nowNanos = clock.getNanos();
         long waitNanos = nowNanos - call.startNanos;
-        long pingIntervalNanos = getPingIntervalNanos(call, waitNanos);
+        long pingIntervalNanos = Math.max(getPingIntervalNanos(call, waitNanos), getRequestedIntervalNanos());
         if (leader != null && shouldProbeOnlyLeader(leader, call, nowNanos)) {
             leader.sendPing(++lastCallId, pingIntervalNanos);
             return;
@@ -330,6 +337,23 @@ final class LeaderChannel implements MetadataPeer.Listener {
                 peer.sendPing(++lastCallId, pingIntervalNanos);
             }
         }
+    }
+
+    /** A new leader has few connections yet, so the interval is the longest of any server. */
+    private long getRequestedIntervalNanos() {
+        long intervalNanos = 0;
+        for (MetadataPeer peer : peers.values()) {
+            intervalNanos = Math.max(intervalNanos, peer.getRequestedPingIntervalNanos());
+        }
+        if (intervalNanos > 0 && intervalFactor == 0) {
+            intervalFactor = loop.getRandom().nextDouble(0.75, 1.25);
+        }
+        return (long) (intervalFactor * intervalNanos);
+    }
+
+    /** Returns the least time between two attempts after a wait of {@code waitNanos}. */
+    private long getRequestedBackoffNanos(long waitNanos) {
+        return Math.min(waitNanos / 2, getRequestedIntervalNanos());
     }
 
     private long getPingIntervalNanos(MetadataCall call, long waitNanos) {
@@ -344,7 +368,8 @@ final class LeaderChannel implements MetadataPeer.Listener {
     private List<MetadataPeer> choosePeersToConnect(MetadataCall call, long nowNanos) {
         long waitNanos = nowNanos - call.startNanos;
         long backoffNanos = call.isRenewal() ? waitNanos : Math.min(waitNanos / 8, MAX_RECONNECT_DELAY_NANOS);
-        long delayNanos = Math.max(TICK_NANOS, Math.min(backoffNanos, renewalIntervalNanos / 2));
+        long delayNanos = Longs.max(
+                TICK_NANOS, getRequestedBackoffNanos(waitNanos), Math.min(backoffNanos, renewalIntervalNanos / 2));
         List<MetadataPeer> duePeers = peers.values().stream()
                 .filter(peer -> peer.isConnectDue(nowNanos, delayNanos))
                 .toList();
@@ -404,7 +429,9 @@ final class LeaderChannel implements MetadataPeer.Listener {
                 callsInFlight.remove(call.callId);
                 continue;
             }
-            if (leader != null && call.callId == 0 && nowNanos - call.sendNanos >= RETRY_DELAY_NANOS) {
+            if (leader != null
+                    && call.callId == 0
+                    && nowNanos - call.sendNanos >= Math.max(RETRY_DELAY_NANOS, getRequestedBackoffNanos(waitNanos))) {
                 sendCall(leader, call);
             }
             if (needsProbe(call, call.getOverdueNanos(nowNanos)) && (mostUrgentCall == null || !call.isRenewal())) {
@@ -434,7 +461,13 @@ final class LeaderChannel implements MetadataPeer.Listener {
         long delayNanos = call.isRenewal()
                 ? Math.min(RENEWAL_PROBE_DELAY_NANOS, renewalIntervalNanos / 4)
                 : probeDelay.getNanos(loop.getNanoTime());
-        return leader == null || overdueNanos >= delayNanos;
+        return leader == null
+                || (overdueNanos >= delayNanos
+                        && (overdueNanos >= getRequestedIntervalNanos() || !isElectionAnnounced()));
+    }
+
+    private boolean isElectionAnnounced() {
+        return peers.values().stream().allMatch(peer -> peer.equals(leader) || peer.isFollowerOrDown());
     }
 
     private String describePeers() {

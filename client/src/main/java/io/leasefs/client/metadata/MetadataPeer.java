@@ -16,6 +16,7 @@ import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.Membership;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.Pipeline;
 import io.leasefs.protocol.wire.ServerEndpoint;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
@@ -70,6 +71,7 @@ final class MetadataPeer implements ConnectionListener<MetadataResponse> {
     /** Whether the server refused the last ping on this connection, so that it will announce its election. */
     private boolean isFollower;
 
+    private long requestedPingIntervalNanos;
     private long connectNanos;
     private long failureNanos;
     private double reconnectDelayFactor;
@@ -185,6 +187,16 @@ final class MetadataPeer implements ConnectionListener<MetadataResponse> {
         return connection != null && !isConnecting && !isFollower;
     }
 
+    /** Returns whether a search would learn nothing here: the server announces its election, or is down. */
+    boolean isFollowerOrDown() {
+        return isFollower || hasFailed();
+    }
+
+    /** Returns the interval that this server has last asked its clients to keep, or 0. */
+    long getRequestedPingIntervalNanos() {
+        return requestedPingIntervalNanos;
+    }
+
     boolean hasFailed() {
         return connectionFailure != null;
     }
@@ -204,8 +216,13 @@ final class MetadataPeer implements ConnectionListener<MetadataResponse> {
         hasResponded = true;
         isConnecting = false;
         hasNewResponse = true;
-        response.getPipeline().getMembersList().forEach(this::addFallbackAddress);
-        response.getFirstPipeline().getMembersList().forEach(this::addFallbackAddress);
+        if (response.getCallId() != Protocols.ELECTION_CALL_ID
+                && response.getCallId() != Protocols.MEMBERSHIP_CALL_ID) {
+            requestedPingIntervalNanos = Longs.constrainToRange(
+                    Duration.ofMillis(response.getPingIntervalMillis()).toNanos(), 0, MAX_PING_REPEAT_NANOS);
+        }
+        addFallbackAddresses(response.getPipeline());
+        addFallbackAddresses(response.getFirstPipeline());
         response.getChunkList()
                 .getOpenChunksList()
                 .forEach(chunk -> chunk.getMembersList().forEach(this::addFallbackAddress));
@@ -228,6 +245,12 @@ final class MetadataPeer implements ConnectionListener<MetadataResponse> {
         } else {
             listener.onCallResponse(this, response);
         }
+    }
+
+    private void addFallbackAddresses(Pipeline pipeline) {
+        pipeline.getMembersList().forEach(this::addFallbackAddress);
+        pipeline.getLaterPipelinesList().forEach(this::addFallbackAddresses);
+        pipeline.getStandbyPipelinesList().forEach(this::addFallbackAddresses);
     }
 
     private void addFallbackAddress(ServerEndpoint server) {

@@ -7,7 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 
-/** What an {@link EditLog} drives. Every method but {@link #readImage} runs on the metadata event loop. */
+/** What an {@link EditLog} drives. Every method but {@link #readImage} and {@link #getClientLoad} runs on the metadata event loop. */
 public interface LogStateMachine {
     /**
      * Applies a committed entry. Indexes increase, with gaps where the log has entries of its own.
@@ -24,6 +24,11 @@ public interface LogStateMachine {
     /** Returns who reaches this server, so that a leader that is cut off can be replaced. */
     default Contacts getContacts() {
         return Contacts.getDefaultInstance();
+    }
+
+    /** Any thread may call it. */
+    default ClientLoad getClientLoad() {
+        return ClientLoad.NONE;
     }
 
     /** Returns what this member, if it leads, knows of entries that its log has lost. */

@@ -20,6 +20,7 @@ import io.leasefs.protocol.security.NodeRole;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -112,7 +113,8 @@ final class ControlPlane implements AutoCloseable {
                         new DefaultThreadFactory(name, true),
                         peerGroup));
         NettyServerBuilder builder = NettyServerBuilder.forAddress(address, credentials)
-                .channelFactory(() -> PeerSocketRouter.classifySockets(unauthenticatedSockets.createServerChannel()))
+                .channelFactory(() -> PeerSocketRouter.classifySockets(
+                        Sockets.limitRetransmissionTimeout(unauthenticatedSockets.createServerChannel())))
                 // The accepting thread also performs TLS handshakes, so it accepts sockets no faster than the server
                 // can complete their handshakes.
                 .bossEventLoopGroup(ioGroup)
@@ -160,7 +162,7 @@ final class ControlPlane implements AutoCloseable {
     /** Shared channels have their own thread at both ends, so that thousands of accepted sockets do not delay them. */
     ManagedChannel createSharedChannel(String address) {
         ManagedChannel channel = new ReconnectingChannel(() -> createChannelBuilder(address, getPeerGroup())
-                .channelFactory(() -> PeerSocketRouter.markAsPeer(security.createClientChannel()))
+                .channelFactory(() -> PeerSocketRouter.markAsPeer(createClientChannel()))
                 .keepAliveTime(CHANNEL_KEEPALIVE_SECONDS, TimeUnit.SECONDS)
                 .keepAliveTimeout(CHANNEL_KEEPALIVE_SECONDS, TimeUnit.SECONDS)
                 .keepAliveWithoutCalls(true)
@@ -211,7 +213,7 @@ final class ControlPlane implements AutoCloseable {
         }
         Sockets.setOptions(builder::withOption);
         GrpcInternals.disableCensus(builder);
-        return builder.channelFactory(security::createClientChannel)
+        return builder.channelFactory(this::createClientChannel)
                 .overrideAuthority(NodeRole.METADATA_SERVER.getDnsName())
                 .eventLoopGroup(group)
                 .directExecutor()
@@ -223,6 +225,10 @@ final class ControlPlane implements AutoCloseable {
                 .intercept(
                         handshakeInterceptor.createClientInterceptor(),
                         PeerAuthenticator.createClientInterceptor(security));
+    }
+
+    private SocketChannel createClientChannel() {
+        return Sockets.limitRetransmissionTimeout(security.createClientChannel());
     }
 
     private synchronized EventLoopGroup getPeerGroup() {

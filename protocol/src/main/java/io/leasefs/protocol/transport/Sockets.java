@@ -18,6 +18,7 @@ import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.channel.unix.UnixChannel;
 import java.net.InetAddress;
@@ -39,6 +40,10 @@ final class Sockets {
     private static final int KEEPALIVE_PROBE_COUNT = 3;
     private static final int IPPROTO_TCP = 6;
     private static final int TCP_CONGESTION = 13;
+    private static final int TCP_RTO_MAX_MS = 44;
+
+    /** The lowest value that Linux accepts. */
+    private static final int MAX_RETRANSMISSION_TIMEOUT_MILLIS = 1000;
 
     /** The option setter of a Netty or gRPC builder. */
     interface OptionSetter {
@@ -106,6 +111,25 @@ final class Sockets {
                 // The socket is closed, or the system forbids the choice and keeps its default.
             }
         }
+    }
+
+    /**
+     * Ends the doubling of TCP's retransmission timeout at one second, and returns {@code channel}. Connections that lose a packet
+     * in one burst retransmit together and overflow the queue again, while the link is idle for their ever longer timeouts. Accepted
+     * sockets inherit the limit.
+     */
+    static <C extends Channel> C limitRetransmissionTimeout(C channel) {
+        if (channel instanceof UnixChannel) {
+            try {
+                channel.config()
+                        .setOption(
+                                new IntegerUnixChannelOption("TCP_RTO_MAX_MS", IPPROTO_TCP, TCP_RTO_MAX_MS),
+                                MAX_RETRANSMISSION_TIMEOUT_MILLIS);
+            } catch (ChannelException error) {
+                // Linux has the option from 6.15 on.
+            }
+        }
+        return channel;
     }
 
     /** Parses {@code host:port} without blocking. The result is unresolved unless the host is an IP literal. */

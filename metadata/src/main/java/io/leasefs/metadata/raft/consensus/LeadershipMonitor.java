@@ -43,6 +43,7 @@ final class LeadershipMonitor implements AutoCloseable {
 
     private final MemberContext context;
     private final ServiceMonitor serviceMonitor;
+    private final CongestionMonitor congestionMonitor;
     private final BooleanSupplier isBallotProgressing;
     private final MemberNode node;
     private final StoredState state;
@@ -67,7 +68,9 @@ final class LeadershipMonitor implements AutoCloseable {
             GroupAdministrator administrator,
             SlowLinkDetector slowLinkDetector,
             ServiceMonitor serviceMonitor,
+            CongestionMonitor congestionMonitor,
             BooleanSupplier isBallotProgressing) {
+        this.congestionMonitor = congestionMonitor;
         this.isBallotProgressing = isBallotProgressing;
         this.serviceMonitor = serviceMonitor;
         this.slowLinkDetector = slowLinkDetector;
@@ -90,10 +93,11 @@ final class LeadershipMonitor implements AutoCloseable {
 
     /**
      * A leader serves only after it has applied its whole log, so a member that has just restarted delays its candidacy
-     * in favor of the others. So does a member whose images have stalled, or whose vote may still elect a leader.
+     * in favor of the others. So does a member whose images have stalled, whose vote may still elect a leader, or whose leader is congested.
      */
     boolean isCandidacyDeferred() {
         return node.isSupportingCandidate()
+                || congestionMonitor.isLeaderAwaited()
                 || ((hasBacklog() || admissionControl.hasStalledImages())
                         && Utils.monotonicMs() - node.getLastContactMillis() < MAX_DEFERRAL_MILLIS);
     }
@@ -105,6 +109,7 @@ final class LeadershipMonitor implements AutoCloseable {
     /** Reports that the leader of {@code term} has stopped its heartbeats on purpose. */
     void onLeaderYielded(long term) {
         thread.execute(() -> {
+            congestionMonitor.cancelNotice(term);
             watchdog.expectSilence(term, Utils.monotonicMs());
             linkBackoff.recordHandover(Utils.monotonicMs());
         });
@@ -118,8 +123,12 @@ final class LeadershipMonitor implements AutoCloseable {
             if (isBallotProgressing.getAsBoolean()) {
                 node.extendBallot();
             }
+            congestionMonitor.checkCongestion(memberAddresses, nowMillis);
             if (!node.isLeader(false)) {
-                watchdog.checkSilence(state.getTerm(), node.getLastContactMillis(), nowMillis);
+                // The skipped checks count as a gap, so the watchdog resumes with its longest timeout.
+                if (!congestionMonitor.isLeaderAwaited()) {
+                    watchdog.checkSilence(state.getTerm(), node.getLastContactMillis(), nowMillis);
+                }
             } else if (bridge.isLeader() && nowMillis >= nextHandoverMillis && reason != null) {
                 nextHandoverMillis = nowMillis + HANDOVER_INTERVAL_MILLIS;
                 var transfer = new GroupAdministrator.Transfer();
@@ -131,6 +140,7 @@ final class LeadershipMonitor implements AutoCloseable {
             } else if (linkCheck.isDone()
                     && nowMillis >= nextHandoverMillis
                     && linkBackoff.allowsHandover(nowMillis)
+                    && !congestionMonitor.isAfterBurst(nowMillis)
                     && slowLinkDetector.isLinkSuspected(memberAddresses)) {
                 long term = state.getTerm();
                 linkCheck = slowLinkDetector.confirmSuspicion(memberAddresses).thenAccept(isConfirmed -> {

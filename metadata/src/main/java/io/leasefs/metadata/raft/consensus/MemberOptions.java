@@ -45,7 +45,7 @@ final class MemberOptions extends NodeOptions implements RequestSender {
      */
     @Override
     public int getLeaderLeaseTimeoutMs() {
-        return RaftSettings.QUORUM_TIMEOUT_MILLIS;
+        return Math.max(RaftSettings.QUORUM_TIMEOUT_MILLIS, transport.getCongestionTimeoutMillis());
     }
 
     @Override

@@ -144,6 +144,9 @@ final class MemberService implements AutoCloseable {
             if (member.getGate().isOpen()) {
                 member.recordLogState(probe);
             }
+            if (probe.hasCongestion()) {
+                member.getCongestionMonitor().recordNotice(probe.getCongestion());
+            }
             if (probe.getYieldedTerm() != 0) {
                 member.onLeaderYielded(probe.getYieldedTerm());
             }
@@ -196,6 +199,8 @@ final class MemberService implements AutoCloseable {
             case RequestVoteRequest vote when !vote.getPreVote() -> node.handleRequestVoteRequest(vote);
             // JRaft would grant it whenever one follower lags by an election timeout, though the quorum is intact.
             case RequestVoteRequest _ when node.isLeader(false) -> createRefusal("this member leads");
+            case RequestVoteRequest _
+            when member.getCongestionMonitor().isLeaderAwaited() -> createRefusal("the leader is congested");
             case RequestVoteRequest preVote -> answerPreVote(node, member.getArbiter(), preVote);
             case TimeoutNowRequest timeoutNow -> node.handleTimeoutNowRequest(timeoutNow, reply);
             case GetFileRequest getFile -> {

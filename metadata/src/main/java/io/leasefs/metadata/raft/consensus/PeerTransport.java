@@ -16,6 +16,7 @@ import io.leasefs.metadata.wire.ProbeRequest;
 import io.leasefs.metadata.wire.ProbeResponse;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,9 +40,14 @@ final class PeerTransport implements AutoCloseable {
     private final PreVoteArbiter arbiter;
     private final Function<String, PeerChannel> channelFactory;
     private final Map<String, PeerChannel> channelsByAddress = new HashMap<>();
+
+    /** Separate connections, because unacknowledged appends fill the congestion window of the others. */
+    private final Map<String, PeerChannel> noticeChannelsByAddress = new HashMap<>();
+
     private final Map<String, Long> preVoteTermsByAddress = new ConcurrentHashMap<>();
     private final AtomicInteger awaitedVoteCount = new AtomicInteger();
     private volatile BooleanSupplier isCandidacyDeferred = () -> false;
+    private volatile int congestionTimeoutMillis;
     private boolean isClosed;
 
     PeerTransport(
@@ -61,8 +67,8 @@ final class PeerTransport implements AutoCloseable {
         isCandidacyDeferred = condition;
     }
 
-    private synchronized @Nullable PeerChannel findChannel(String address) {
-        return isClosed ? null : channelsByAddress.computeIfAbsent(address, channelFactory);
+    private synchronized @Nullable PeerChannel findChannel(Map<String, PeerChannel> channels, String address) {
+        return isClosed ? null : channels.computeIfAbsent(address, channelFactory);
     }
 
     synchronized int getLogFormatVersion(String address) {
@@ -75,23 +81,47 @@ final class PeerTransport implements AutoCloseable {
         return channel == null ? 0 : channel.getRoundTripNanos();
     }
 
+    synchronized long getResponseAgeNanos(String address) {
+        PeerChannel channel = channelsByAddress.get(address);
+        return channel == null ? 0 : channel.getResponseAgeNanos();
+    }
+
+    /** Returns the lower limit on all timeouts of this leader, or 0. */
+    int getCongestionTimeoutMillis() {
+        return congestionTimeoutMillis;
+    }
+
+    void setCongestionTimeoutMillis(int timeoutMillis) {
+        congestionTimeoutMillis = timeoutMillis;
+    }
+
+    /** Sends {@code notice} past any queued appends, and ignores the response. */
+    void sendNotice(String address, ProbeRequest notice) {
+        PeerChannel channel = findChannel(noticeChannelsByAddress, address);
+        if (channel != null) {
+            var _ = channel.sendRequest(notice, CongestionDetector.MAX_TIMEOUT_MILLIS);
+        }
+    }
+
     synchronized void suspendAppends(Duration duration) {
         channelsByAddress.values().forEach(channel -> channel.suspendAppends(duration));
     }
 
     /** Closes the channels to the selected addresses. A later request opens one again. */
     void closeChannels(Predicate<String> isSelected) {
-        List<PeerChannel> removedChannels;
+        List<PeerChannel> removedChannels = new ArrayList<>();
         synchronized (this) {
-            Map<String, PeerChannel> otherChannels = Maps.filterKeys(channelsByAddress, isSelected::test);
-            removedChannels = List.copyOf(otherChannels.values());
-            otherChannels.clear();
+            for (Map<String, PeerChannel> channels : List.of(channelsByAddress, noticeChannelsByAddress)) {
+                Map<String, PeerChannel> otherChannels = Maps.filterKeys(channels, isSelected::test);
+                removedChannels.addAll(otherChannels.values());
+                otherChannels.clear();
+            }
         }
         removedChannels.forEach(PeerChannel::closeChannel);
     }
 
     CompletableFuture<Message> sendRequest(String address, Message request, long timeoutMillis) {
-        PeerChannel channel = findChannel(address);
+        PeerChannel channel = findChannel(channelsByAddress, address);
         if (channel == null) {
             return CompletableFuture.failedFuture(new IOException("the member has stopped"));
         }
@@ -111,7 +141,8 @@ final class PeerTransport implements AutoCloseable {
             case RequestVoteRequest vote -> requestVote(address, channel, vote);
             case GetFileRequest _ ->
                 sendUntilAdmitted(address, channel, request, timeoutMillis, 1).thenApply(PeerTransport::mapReadError);
-            default -> sendUntilAdmitted(address, channel, request, timeoutMillis, 1);
+            default ->
+                sendUntilAdmitted(address, channel, request, Math.max(timeoutMillis, congestionTimeoutMillis), 1);
         };
     }
 

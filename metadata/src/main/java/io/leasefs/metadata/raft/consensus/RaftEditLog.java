@@ -134,8 +134,9 @@ public final class RaftEditLog implements EditLog, AutoCloseable {
 
     @Override
     public void awaitReadBarrier(Consumer<Boolean> callback) {
-        var round = new ReadIndexRound(context.loop(), callback);
         RaftMember current = member;
+        var round = new ReadIndexRound(
+                context.loop(), current == null ? 0 : current.getCongestionTimeoutMillis(), callback);
         if (current == null) {
             round.run(createStoppedStatus());
         } else {

@@ -68,6 +68,7 @@ final class RaftMember implements AutoCloseable {
     private final MemberNode node;
     private final ServiceMonitor serviceMonitor;
     private final LeadershipMonitor leadershipMonitor;
+    private final CongestionMonitor congestionMonitor;
     private final SlowLinkDetector slowLinkDetector;
     private final LogManager logManager;
     private final GroupAdministrator administrator;
@@ -119,6 +120,8 @@ final class RaftMember implements AutoCloseable {
         administrator = new GroupAdministrator(context.address(), node, transport, this::answerProbe);
         slowLinkDetector = new SlowLinkDetector(context.address(), transport);
         serviceMonitor = new ServiceMonitor(context.loop(), stateMachine, transport, state, this::recordLogState);
+        congestionMonitor =
+                new CongestionMonitor(context.address(), node, state::getTerm, transport, stateMachine::getClientLoad);
         leadershipMonitor = new LeadershipMonitor(
                 context,
                 node,
@@ -128,6 +131,7 @@ final class RaftMember implements AutoCloseable {
                 administrator,
                 slowLinkDetector,
                 serviceMonitor,
+                congestionMonitor,
                 () -> transport.isAwaitingVote() || state.getTermFile().isWriting());
         membership = readLoggedMembership();
         List<String> storedMembers = Memberships.listAddresses(membership);
@@ -254,6 +258,14 @@ final class RaftMember implements AutoCloseable {
         return admissionControl;
     }
 
+    CongestionMonitor getCongestionMonitor() {
+        return congestionMonitor;
+    }
+
+    int getCongestionTimeoutMillis() {
+        return transport.getCongestionTimeoutMillis();
+    }
+
     String getLeaderAddress() {
         return bridge.getLeaderAddress();
     }
@@ -266,6 +278,7 @@ final class RaftMember implements AutoCloseable {
                 .setGenerationAfterLoss(state.getGenerationAfterLoss())
                 .setGeneration(bridge.getGeneration())
                 .setIsConfiguredAlone(context.getPeerAddresses().isEmpty())
+                .setIsLeader(node.isLeader(false))
                 .setHasDiskSpace(admissionControl.hasDiskSpace())
                 .setSyncedLogIndex(state.getSyncedIndex())
                 .setHasStalledImages(admissionControl.hasStalledImages())

@@ -17,12 +17,14 @@ final class ReadIndexRound extends ReadIndexClosure {
     private boolean isFinished;
 
     /** Must be called on {@code loop}. */
-    ReadIndexRound(EventLoop loop, Consumer<Boolean> callback) {
+    ReadIndexRound(EventLoop loop, long congestionTimeoutMillis, Consumer<Boolean> callback) {
         // No timeout in JRaft, whose timer wakes a thread every millisecond.
         super(-1);
         this.loop = loop;
         this.callback = callback;
-        timer = loop.schedule(TIMEOUT_NANOS, () -> finishRound(false));
+        timer = loop.schedule(
+                Math.max(TIMEOUT_NANOS, TimeUnit.MILLISECONDS.toNanos(congestionTimeoutMillis)),
+                () -> finishRound(false));
     }
 
     @Override

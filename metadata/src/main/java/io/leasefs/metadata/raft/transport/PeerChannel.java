@@ -50,6 +50,7 @@ public final class PeerChannel {
     private volatile long appendResumeNanos = System.nanoTime();
     private volatile long lastRoundTripNanos;
     private volatile long roundTripNanos;
+    private volatile long answeredStartNanos = System.nanoTime();
 
     public PeerChannel(String address, Function<String, ManagedChannel> channelFactory, RestartTracker restartTracker) {
         this.address = address;
@@ -67,7 +68,7 @@ public final class PeerChannel {
             if (System.nanoTime() - lastFailureNanos < HEARTBEAT_BACKOFF_NANOS) {
                 return CompletableFuture.failedFuture(new IOException("the member is unreachable"));
             }
-            return limitCalls(heartbeatPermits, () -> sendHeartbeat(message));
+            return limitCalls(heartbeatPermits, () -> sendHeartbeat(message, timeoutMillis));
         }
         return limitCalls(appendPermits, () -> enqueueAppend(append.getTerm(), message, timeoutMillis));
     }
@@ -80,6 +81,11 @@ public final class PeerChannel {
     /** Returns the shorter round trip of the last two heartbeats, so that one pause does not count. */
     public long getRoundTripNanos() {
         return roundTripNanos;
+    }
+
+    /** Returns the time since the start of the last heartbeat that was answered. */
+    public long getResponseAgeNanos() {
+        return System.nanoTime() - answeredStartNanos;
     }
 
     /** Fails the heartbeats and appends of the next {@code duration}, also those that are queued now. */
@@ -126,13 +132,17 @@ public final class PeerChannel {
         return response;
     }
 
-    private CompletableFuture<PeerResponse> sendHeartbeat(MemberMessage message) {
+    private CompletableFuture<PeerResponse> sendHeartbeat(MemberMessage message, long timeoutMillis) {
         long startNanos = System.nanoTime();
-        return startAppend(message, RaftSettings.QUORUM_TIMEOUT_MILLIS).whenComplete((_, failure) -> {
-            long elapsedNanos = failure == null ? System.nanoTime() - startNanos : 0;
-            roundTripNanos = Math.min(lastRoundTripNanos, elapsedNanos);
-            lastRoundTripNanos = elapsedNanos;
-        });
+        return startAppend(message, Math.max(timeoutMillis, RaftSettings.QUORUM_TIMEOUT_MILLIS))
+                .whenComplete((_, failure) -> {
+                    long elapsedNanos = failure == null ? System.nanoTime() - startNanos : 0;
+                    roundTripNanos = Math.min(lastRoundTripNanos, elapsedNanos);
+                    lastRoundTripNanos = elapsedNanos;
+                    if (failure == null) {
+                        answeredStartNanos = startNanos;
+                    }
+                });
     }
 
     private CompletableFuture<PeerResponse> startAppend(MemberMessage message, long timeoutMillis) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
+import io.leasefs.metadata.log.ClientLoad;
 import io.leasefs.metadata.log.LogStateMachine;
 import io.leasefs.metadata.wire.Contacts;
 import io.leasefs.metadata.wire.LogState;
@@ -26,6 +27,7 @@ final class ListStateMachine implements LogStateMachine {
     final AtomicInteger loadedImageCount = new AtomicInteger();
     volatile long leaderTerm;
     volatile boolean hasLed;
+    volatile int burstConnectionCount;
     volatile int generationAfterLoss;
     volatile LogState logState = LogState.LOG_STATE_UNKNOWN;
     volatile Contacts contacts = Contacts.getDefaultInstance();
@@ -50,6 +52,11 @@ final class ListStateMachine implements LogStateMachine {
     public void onLeaderStop() {
         assertThat(leaderTerm).isPositive();
         leaderTerm = 0;
+    }
+
+    @Override
+    public ClientLoad getClientLoad() {
+        return new ClientLoad(burstConnectionCount, System.nanoTime());
     }
 
     @Override

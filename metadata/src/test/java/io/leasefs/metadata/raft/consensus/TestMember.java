@@ -249,6 +249,10 @@ final class TestMember implements StorageDevice {
         return log.getMember().isCandidacyDeferred();
     }
 
+    boolean isLeaderAwaited() {
+        return log.getMember().getCongestionMonitor().isLeaderAwaited();
+    }
+
     MemberNode getNode() {
         return log.getMember().getNode();
     }
