@@ -8,6 +8,7 @@ import io.leasefs.metadata.audit.Auditor;
 import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.image.ImageReader;
 import io.leasefs.metadata.image.ImageWriter;
+import io.leasefs.metadata.log.ClientLoad;
 import io.leasefs.metadata.log.EditLog;
 import io.leasefs.metadata.log.LogStateMachine;
 import io.leasefs.metadata.log.LogStateMachine.FrozenImage;
@@ -24,6 +25,7 @@ import io.leasefs.metadata.report.LocationStore;
 import io.leasefs.metadata.report.ReportAcceptor;
 import io.leasefs.metadata.report.ServerState;
 import io.leasefs.metadata.rpc.ClientConnection;
+import io.leasefs.metadata.rpc.ClientLoadMeter;
 import io.leasefs.metadata.rpc.Leader;
 import io.leasefs.metadata.rpc.MembershipAnnouncer;
 import io.leasefs.metadata.rpc.RequestScheduler;
@@ -88,6 +90,7 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
     private final TokenConnectionLimit connectionLimit;
     private final Auditor auditor;
     private final RequestScheduler scheduler;
+    private final ClientLoadMeter loadMeter;
     private final Set<ClientConnection> refusedConnections = new LinkedHashSet<>();
     private final ReportAcceptor reportAcceptor =
             new ReportAcceptor(connection -> getStorage().acceptConnection(connection));
@@ -113,6 +116,7 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
         this.loop = loop;
         this.nodeRegistry = new NodeRegistry(loop);
         this.scheduler = new RequestScheduler(loop, () -> leader != null && leader.isEditQueueLong());
+        this.loadMeter = new ClientLoadMeter(loop);
         this.workerPool = workerPool;
         this.network = network;
         this.editLog = editLog;
@@ -144,6 +148,7 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
                                 refusedConnections,
                                 membershipAnnouncer,
                                 scheduler,
+                                loadMeter,
                                 upgradeFinalizer.trackConnection(connection),
                                 (request, callback) -> accessFilter.handleRequest(connection, request, callback))));
         network.listen(Protocols.REPORT, () -> loop, reportAcceptor::acceptConnection);
@@ -193,6 +198,11 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
                 .setChunkServerCount(storage == null ? 0 : countResponsiveServers())
                 .setClientRequestCount(clientRequestCount)
                 .build();
+    }
+
+    @Override
+    public ClientLoad getClientLoad() {
+        return loadMeter.getLoad();
     }
 
     /** The connection of a server whose packets are dropped stays open long after it has fallen silent. */

@@ -36,6 +36,8 @@ public final class ClientConnection implements ConnectionListener<MetadataReques
     private final Runnable closeListener;
     private final RequestScheduler scheduler;
     private final RequestScheduler.Share share;
+    private final ClientLoadMeter loadMeter;
+    private final ClientLoadMeter.Caller caller;
     private final Queue<MetadataRequest> queuedPageCalls = new ArrayDeque<>();
     private Membership announcedMembership = Membership.getDefaultInstance();
     private int pendingCallCount;
@@ -58,6 +60,7 @@ public final class ClientConnection implements ConnectionListener<MetadataReques
             Set<ClientConnection> refusedConnections,
             MembershipAnnouncer membershipAnnouncer,
             RequestScheduler scheduler,
+            ClientLoadMeter loadMeter,
             Runnable closeListener,
             BiConsumer<MetadataRequest, Consumer<MetadataResponse>> requestHandler) {
         this.connection = connection;
@@ -67,6 +70,8 @@ public final class ClientConnection implements ConnectionListener<MetadataReques
         this.closeListener = closeListener;
         this.scheduler = scheduler;
         share = scheduler.new Share(this::updateReadState);
+        this.loadMeter = loadMeter;
+        caller = loadMeter.new Caller();
         this.requestHandler = requestHandler;
     }
 
@@ -76,6 +81,7 @@ public final class ClientConnection implements ConnectionListener<MetadataReques
         long callId = request.getCallId();
         pendingCallCount++;
         share.recordRequest();
+        caller.recordRequest();
         Failure sizeFailure = Protocols.findSizeFailure(request);
         if (sizeFailure != null) {
             sendResponse(callId, Responses.wrapFailure(sizeFailure));
@@ -124,6 +130,7 @@ public final class ClientConnection implements ConnectionListener<MetadataReques
     @Override
     public void onClose(Failure cause) {
         isClosed = true;
+        caller.close();
         setThrottled(false);
         queuedPageCalls.clear();
         refusedConnections.remove(this);
@@ -169,7 +176,8 @@ public final class ClientConnection implements ConnectionListener<MetadataReques
     }
 
     private void sendResponse(long callId, MetadataResponse response) {
-        MetadataResponse.Builder message = response.toBuilder().setCallId(callId);
+        MetadataResponse.Builder message =
+                response.toBuilder().setCallId(callId).setPingIntervalMillis(loadMeter.getPingIntervalMillis());
         if (response.getFailure().getCode() == ErrorCode.NOT_LEADER) {
             message.setLeaderAddress(editLog.getLeaderAddress());
         }
