@@ -276,6 +276,10 @@ final class FaultInjector {
             if (disk.needsReplacement() && budget.isCharged(server)) {
                 replaceDisks(server, List.of(disk));
             }
+            // A snapshot may be of a blank journal disk, which counts as unmounted until an operator formats it.
+            if (kind == FaultKind.DISK_ROLLBACK) {
+                server.formatJournalDisk();
+            }
             server.startProcess();
         };
     }
