@@ -14,6 +14,7 @@ import io.leasefs.metadata.log.LogStateMachine;
 import io.leasefs.metadata.log.LogStateMachine.FrozenImage;
 import io.leasefs.metadata.log.ReadBatcher;
 import io.leasefs.metadata.log.Responses;
+import io.leasefs.metadata.namespace.LogFormat;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.namespace.StateSnapshot;
 import io.leasefs.metadata.overview.NodeRegistry;
@@ -43,6 +44,7 @@ import io.leasefs.protocol.runtime.Network;
 import io.leasefs.protocol.security.ClusterSecrets;
 import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.ClusterStatus;
+import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.LogPosition;
@@ -431,14 +433,41 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
             if (refusal != null) {
                 onFailure.accept(refusal);
             } else if (backupRefusal == null) {
-                StateSnapshot snapshot = getStorage().getLeader().takeBackupSnapshot();
-                onImage.accept(state.getAppliedPosition(), output -> ImageWriter.writeImage(snapshot, output));
+                freezeMarkedState(currentLeader, onImage, onFailure);
             } else if (loop.getNanoTime() - deadlineNanos < 0) {
                 loop.schedule(BACKUP_RETRY_DELAY.toNanos(), () -> tryFreezeBackup(deadlineNanos, onImage, onFailure));
             } else {
                 onFailure.accept(LeaseFsException.createFailure(ErrorCode.UNAVAILABLE, "%s", backupRefusal));
             }
         });
+    }
+
+    /**
+     * First logs that the existing manifests are in a backup, so that their replacement keeps their bytes. A manifest that is created after
+     * that edit cannot be published before the edit's response.
+     */
+    private void freezeMarkedState(
+            Leader currentLeader, BiConsumer<LogPosition, FrozenImage> onImage, Consumer<Failure> onFailure) {
+        Runnable freezer = () -> {
+            StateSnapshot snapshot = getStorage().getLeader().takeBackupSnapshot();
+            onImage.accept(state.getAppliedPosition(), output -> ImageWriter.writeImage(snapshot, output));
+        };
+        if (state.getLogFormatVersion() < LogFormat.VERSION_9
+                || state.getNamespace().getBackupInodeIdLimit()
+                        == state.getIdAllocator().getNextInodeId()) {
+            freezer.run();
+            return;
+        }
+        currentLeader.proposeEdit(
+                Edit.newBuilder().setMarkBackup(Empty.getDefaultInstance()).build(), response -> {
+                    if (response.hasFailure()) {
+                        onFailure.accept(response.getFailure());
+                    } else if (!currentLeader.equals(leader)) {
+                        onFailure.accept(Responses.NOT_LEADER.getFailure());
+                    } else {
+                        freezer.run();
+                    }
+                });
     }
 
     private static boolean isGrowth(MetadataRequest request) {

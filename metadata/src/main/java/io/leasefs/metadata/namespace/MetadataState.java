@@ -66,6 +66,7 @@ public final class MetadataState {
         namespace.raiseLogFormatVersion(LogFormat.getVersion(header));
         namespace.advanceExpiryClock(header.getExpiryClockMillis());
         namespace.advanceChangeClock(header.getChangeClockMillis());
+        namespace.setBackupInodeIdLimit(header.getBackupInodeIdLimit());
         growingFiles = new GrowingFiles(namespace, header);
         listeners.add(growingFiles);
         var objectEditor = new ObjectEditor(namespace, idAllocator, sessions, tokens);
@@ -165,6 +166,7 @@ public final class MetadataState {
                 .addAllLostFeedDirectories(ingestTable.getLostDirectories())
                 .mergeFrom(growingFiles.encodeFields())
                 .setChangeClockMillis(namespace.getChangeClockMillis())
+                .setBackupInodeIdLimit(namespace.getBackupInodeIdLimit())
                 .setSigningSalt(tokens.getSigningSalt())
                 .addAllSalvagedRanges(salvagedRanges.encodeRanges())
                 .addAllHolds(namespace.getHolds().getHolds())
@@ -417,6 +419,7 @@ public final class MetadataState {
                 maintenance.setSurveyedGeneration(edit.getSetSurveyedGeneration(), edit.getSkippedServerNamesList());
             case DELETE_UNKNOWN_REPLICAS_GENERATION ->
                 maintenance.startUnknownReplicaDeletion(edit.getDeleteUnknownReplicasGeneration());
+            case MARK_BACKUP -> namespace.setBackupInodeIdLimit(idAllocator.getNextInodeId());
             case REMOVE_LOST_PARTS ->
                 namespace
                         .getMultipartUploads()

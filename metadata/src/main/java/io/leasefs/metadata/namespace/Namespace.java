@@ -48,6 +48,7 @@ public final class Namespace {
     private long fileCount;
     private long expiryClockMillis;
     private long changeClockMillis;
+    private long backupInodeIdLimit;
     private int logFormatVersion;
 
     /**
@@ -159,6 +160,15 @@ public final class Namespace {
     /** Returns the earliest change time that an edit can give. It never decreases, and is 0 before log version 8. */
     public long getChangeClockMillis() {
         return changeClockMillis;
+    }
+
+    /** Returns the inode id above all that a backup may contain. */
+    public long getBackupInodeIdLimit() {
+        return backupInodeIdLimit;
+    }
+
+    void setBackupInodeIdLimit(long inodeId) {
+        backupInodeIdLimit = inodeId;
     }
 
     void advanceChangeClock(long clockMillis) {
@@ -371,11 +381,15 @@ public final class Namespace {
         }
     }
 
-    /** Like {@link #linkFile}, but removes the older of two files. Uploads of one manifest may complete out of order. */
+    /** Like {@link #linkFile}, but removes the older of two files, unless a restore may need its bytes. Uploads of one manifest may complete out of order. */
     private void linkManifest(FileInode file, Target target, long timeMillis) {
         if (target.inode() instanceof FileInode existing) {
             if (existing.id() > file.id()) {
                 removeFile(requireNonNull(findFile(file.id())));
+                return;
+            }
+            if (existing.id() < backupInodeIdLimit) {
+                linkFile(file, target, timeMillis);
                 return;
             }
             reportRemoval(existing);

@@ -3,6 +3,7 @@ package io.leasefs.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.leasefs.client.ObjectClient;
 import io.leasefs.client.write.AsyncWriter;
@@ -13,7 +14,6 @@ import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.ObjectAttributes;
 import io.leasefs.protocol.wire.ObjectCreation;
 import io.leasefs.protocol.wire.ObjectEdit;
-import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.SimulatedNode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -97,29 +97,42 @@ class RestoreCleanupTest extends RestoreFixture {
     }
 
     @Test
-    @ExpectedFailure("a manifest that was replaced after the backup returns without its bytes")
     void manifestThatWasReplacedAfterBackupIsReadable() throws IOException {
         startCluster(1, OPTIONS);
         uploadManifest();
+        byte[] expectedBytes = uploadManifest();
         runForSeconds(2);
-        ByteString backup = cluster.takeBackup();
+        ByteString backup = requestBackup();
+        cluster.getMetadataServers().forEach(SimulatedNode::restartProcess);
+        uploadManifest();
         uploadManifest();
         runForSeconds(10);
+        assertThat(cluster.getCommittedState()
+                        .getNamespace()
+                        .getTrash()
+                        .getBytes()
+                        .getTotalWeight())
+                .as("the bytes in the trash")
+                .isEqualTo(expectedBytes.length);
 
         restoreBackup(backup);
 
         assertThat(getStatus().getStorage().getMissingChunkCount()).isZero();
+        assertThat(client.readFile("/index.m3u8")).isEqualTo(expectedBytes);
     }
 
-    private void uploadManifest() throws IOException {
+    @CanIgnoreReturnValue
+    private byte[] uploadManifest() throws IOException {
+        byte[] bytes = cluster.generateBytes(100);
         AsyncWriter manifest = cluster.waitForResult(new ObjectClient(writerClient.getAsyncClient())
                 .startCreation(CreateFile.newBuilder()
                         .setPath("/index.m3u8")
                         .setPublishOnClose(true)
                         .setReplaceManifest(true)
                         .build()));
-        cluster.waitForResult(manifest.write(ByteBuffer.wrap(cluster.generateBytes(100))));
+        cluster.waitForResult(manifest.write(ByteBuffer.wrap(bytes)));
         cluster.waitForResult(manifest.close());
+        return bytes;
     }
 
     private long uploadPart() throws IOException {
