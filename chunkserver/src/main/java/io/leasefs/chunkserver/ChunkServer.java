@@ -133,7 +133,7 @@ public final class ChunkServer {
      * reports must wait until the port is bound.
      */
     CompletableFuture<ReportService> startServices() {
-        return volumes.loadVolumes(config.clusterId()).thenApply(this::createServices);
+        return volumes.loadVolumes(config.clusterId()).thenCompose(this::createServices);
     }
 
     /** Valid once the services have started. Must be called on the loop. */
@@ -152,7 +152,7 @@ public final class ChunkServer {
                 getWriteStatistics().getFailedStreamCount());
     }
 
-    private ReportService createServices(List<StoredReplica> inventory) {
+    private CompletableFuture<ReportService> createServices(List<StoredReplica> inventory) {
         ServerEndpoint unsignedEndpoint = ServerEndpoint.newBuilder()
                 .setStorageId(getStorageId())
                 .setAddress(config.address())
@@ -210,6 +210,6 @@ public final class ChunkServer {
                 commandProcessor,
                 settings.sliceReplicaCount());
         services = new Services(pipelineService, readService, reportService);
-        return reportService;
+        return replicaManager.waitForInventory().thenApply(_ -> reportService);
     }
 }

@@ -23,6 +23,7 @@ import io.leasefs.protocol.wire.MemberStatus;
 import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.QueryReplica;
 import io.leasefs.protocol.wire.ReadRequest;
+import io.leasefs.protocol.wire.ReplicaReport;
 import io.leasefs.protocol.wire.ReplicaState;
 import io.leasefs.protocol.wire.ReplicaView;
 import io.leasefs.protocol.wire.ReportCommand;
@@ -198,8 +199,13 @@ final class ChunkServerFixture {
             }
         }
 
-        /** Cuts the power, if it is on, starts the server, and waits for its complete report. */
+        /** Cuts the power, if it is on, starts the server, and waits for its complete report of verified replicas. */
         void restartServer() {
+            restartWithoutVerification();
+            waitUntil(() -> getReports().replicas.values().stream().noneMatch(ReplicaReport::getIsUnverified));
+        }
+
+        void restartWithoutVerification() {
             if (host.isRunning()) {
                 host.cutPower();
             }

@@ -4,6 +4,8 @@ import io.leasefs.client.simulation.SimulatedClient;
 import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.protocol.wire.AddChunk;
+import io.leasefs.protocol.wire.ReplicaReport;
+import io.leasefs.protocol.wire.ReportMessage;
 import io.leasefs.testkit.Envelope;
 import io.leasefs.testkit.Scheduler;
 import io.leasefs.testkit.SimulatedNode;
@@ -22,6 +24,7 @@ final class FaultSchedule {
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private final FaultBudget budget;
+    private final RunStatistics statistics;
     private final FaultInjector injector;
     private final FaultSequences sequences;
     private final List<FaultKind> kinds;
@@ -35,6 +38,7 @@ final class FaultSchedule {
     FaultSchedule(SimulatedCluster cluster, FaultBudget budget, RunStatistics statistics) {
         this.cluster = cluster;
         this.budget = budget;
+        this.statistics = statistics;
         scheduler = cluster.getScheduler();
         injector = new FaultInjector(cluster, budget, statistics);
         sequences = new FaultSequences(cluster, injector);
@@ -133,6 +137,11 @@ final class FaultSchedule {
     }
 
     private void observeSend(Envelope envelope) {
+        if (envelope.message() instanceof ReportMessage message
+                && message.getChanges().getReplicasList().stream().anyMatch(ReplicaReport::getIsUnverified)
+                && scheduler.drawChance(0.1)) {
+            injector.scheduleWhileActive(0, () -> injectVerificationFault(cluster.getNode(envelope.source())));
+        }
         for (int index = 0; index < armedTriggers.size(); index++) {
             if (armedTriggers.get(index).matchesMessage(envelope) && scheduler.drawChance(0.4)) {
                 scheduler.writeTrace("TRIGGER %s: %s", armedTriggers.remove(index), envelope);
@@ -155,6 +164,16 @@ final class FaultSchedule {
             case 3 -> injectLeaderFault();
             default -> injectPipelineFaults(source instanceof SimulatedChunkServer ? source : destination);
         }
+    }
+
+    /** A restarted server verifies its unsealed replicas within milliseconds, unless a stall lets requests arrive first. */
+    private void injectVerificationFault(SimulatedNode server) {
+        if (kinds.contains(FaultKind.DISK_STALL) && scheduler.drawChance(0.5)) {
+            injector.injectFault(FaultKind.DISK_STALL, server, drawDuration());
+        } else {
+            injectRandomFault(server);
+        }
+        statistics.countEvent("faults during a verification");
     }
 
     private void injectLeaderFault() {

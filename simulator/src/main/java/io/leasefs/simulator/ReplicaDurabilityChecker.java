@@ -6,6 +6,7 @@ import io.leasefs.chunkserver.store.PacketSequence;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.ChunkVersion;
 import io.leasefs.protocol.wire.DeleteReplica;
+import io.leasefs.protocol.wire.FenceResult;
 import io.leasefs.protocol.wire.PipelineRequest;
 import io.leasefs.protocol.wire.PipelineResponse;
 import io.leasefs.protocol.wire.Progress;
@@ -135,6 +136,7 @@ final class ReplicaDurabilityChecker {
                 hostsWithoutOutage.add(envelope.destination());
             }
             message.getChanges().getReplicasList().forEach(this::checkReport);
+            message.getFenceResults().getResultsList().forEach(this::checkFenceResult);
             SimulatedChunkServer.visitReplicaReports(
                     message,
                     (chunkId, state) -> getHistory(chunkId.fileId(), chunkId.chunkIndex()).isSealed |=
@@ -179,6 +181,7 @@ final class ReplicaDurabilityChecker {
         Progress acknowledged = history.acknowledged;
         if (acknowledged != null
                 && !history.hasCopyCommand
+                && !report.getIsUnverified()
                 && !PacketSequence.includesProgress(report.getDurable(), acknowledged)
                 && !hasDuplicateOfDeletedFile(report, acknowledged)) {
             throw new InvariantViolation(
@@ -189,6 +192,25 @@ final class ReplicaDurabilityChecker {
                                     Envelope.formatMessage(acknowledged),
                                     chunkId,
                                     Envelope.formatMessage(report.getDurable())));
+        }
+    }
+
+    private void checkFenceResult(FenceResult result) {
+        ReplicaHistory history = getHistory(result.getFileId(), result.getChunkIndex());
+        Progress acknowledged = history.acknowledged;
+        if (acknowledged != null
+                && result.getIsPresent()
+                && result.getPipelineId() == history.pipelineId
+                && history.isRequired()
+                && !history.hasCopyCommand
+                && !budget.hadDiskOutage(server)) {
+            checkInvariant(
+                    PacketSequence.includesProgress(result.getDurable(), acknowledged),
+                    NAME,
+                    "%s has undamaged disks and acknowledged %s, but answers a fence with %s",
+                    server,
+                    Envelope.formatMessage(acknowledged),
+                    Envelope.formatMessage(result));
         }
     }
 

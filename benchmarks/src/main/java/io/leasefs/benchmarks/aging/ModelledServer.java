@@ -1,11 +1,14 @@
 package io.leasefs.benchmarks.aging;
 
 import io.leasefs.chunkserver.store.ReplicaStore;
+import io.leasefs.chunkserver.store.UnsealedReplica;
 import io.leasefs.chunkserver.store.file.FileReplicaStore;
 import io.leasefs.chunkserver.store.journal.JournalOptions;
 import io.leasefs.protocol.disk.AttachedDisk;
 import io.netty.buffer.PooledByteBufAllocator;
 import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** One process with a store on a modelled hard disk, in simulated time. */
 record ModelledServer(
@@ -37,5 +40,16 @@ record ModelledServer(
         var store =
                 new FileReplicaStore(loop, ALLOCATOR, attachedDisk, 8192, new JournalOptions(null, 0, 1), _ -> true);
         return new ModelledServer(loop, queue, disk, attachedDisk, store);
+    }
+
+    /** Completes the pending loads one at a time in the background, as a chunk server does while nobody waits for them. */
+    CompletableFuture<Void> verifyReplicas(List<UnsealedReplica> replicas) {
+        CompletableFuture<Void> result = CompletableFuture.completedFuture(null);
+        for (UnsealedReplica replica : replicas) {
+            if (replica.isLoadPending()) {
+                result = result.thenCompose(_ -> replica.completeLoad(() -> false));
+            }
+        }
+        return result;
     }
 }

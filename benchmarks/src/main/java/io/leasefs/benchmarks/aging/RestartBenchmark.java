@@ -2,6 +2,8 @@ package io.leasefs.benchmarks.aging;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import io.leasefs.benchmarks.aging.SparseDisk.KeptContent;
 import io.leasefs.benchmarks.measurement.Report;
 import io.leasefs.chunkserver.store.CompactSortedMap;
@@ -119,16 +121,18 @@ public record RestartBenchmark(int replicaCount, int restartCount, long seed) {
         var table = new CompactSortedMap<ChunkId, StoredReplica>(StoredReplica::getChunkId);
         disk.setCachingReads(true);
         loadTable(server, table, errors);
-        disk.setCachingReads(false);
         double processorSeconds = (System.nanoTime() - startNanos) / 1e9;
         double diskSeconds = server.loop().getNanoTime() / 1e9;
         long readBytes = disk.getReadBytes() - startReadBytes;
         double heapBytesPerReplica = (double) (measureHeapBytes() - startHeapBytes) / table.getSize();
-        table.listValues(null, Integer.MAX_VALUE).stream()
-                .filter(replica -> replica instanceof UnsealedReplica)
-                .map(StoredReplica::deleteReplica)
-                .toList()
-                .forEach(server.loop()::waitFor);
+        List<UnsealedReplica> openReplicas = ImmutableList.copyOf(
+                Iterables.filter(table.listValues(null, Integer.MAX_VALUE), UnsealedReplica.class));
+        server.loop().waitFor(server.verifyReplicas(openReplicas));
+        disk.setCachingReads(false);
+        if (openReplicas.stream().anyMatch(replica -> replica.getDamage() != null)) {
+            errors.add("the store loaded a damaged open replica");
+        }
+        openReplicas.stream().map(StoredReplica::deleteReplica).toList().forEach(server.loop()::waitFor);
         return new Restart(diskSeconds, processorSeconds, readBytes, heapBytesPerReplica);
     }
 
@@ -137,10 +141,6 @@ public record RestartBenchmark(int replicaCount, int restartCount, long seed) {
         replicas.forEach(table::putValue);
         if (replicas.size() < replicaCount) {
             errors.add("the store loaded %d of at least %d replicas".formatted(replicas.size(), replicaCount));
-        }
-        if (replicas.stream()
-                .anyMatch(replica -> replica instanceof UnsealedReplica open && open.getDamage() != null)) {
-            errors.add("the store loaded a damaged open replica");
         }
     }
 

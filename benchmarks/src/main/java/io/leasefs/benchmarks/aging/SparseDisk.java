@@ -107,6 +107,9 @@ final class SparseDisk implements Disk {
     @Override
     public DiskFile createFile(String path) throws IOException {
         var file = new SparseFile();
+        if (cachedRanges != null) {
+            cachedPaths.add(path);
+        }
         releaseFile(getParent(path).put(getBaseName(path), file));
         return new Handle(path, file);
     }
@@ -138,6 +141,9 @@ final class SparseDisk implements Disk {
 
     @Override
     public void renameFile(String sourcePath, String targetPath) throws IOException {
+        if (cachedPaths.remove(sourcePath)) {
+            cachedPaths.add(targetPath);
+        }
         releaseFile(getParent(targetPath)
                 .put(getBaseName(targetPath), getParent(sourcePath).remove(getBaseName(sourcePath))));
     }
@@ -323,6 +329,11 @@ final class SparseDisk implements Disk {
                 queue.addRequest(1, endPosition - position);
             } else {
                 file.unsyncedBytes += endPosition - position;
+                if (cachedRanges != null && isJournal && isCachingJournal) {
+                    cachedRanges
+                            .computeIfAbsent(file, _ -> TreeRangeSet.create())
+                            .add(Range.closedOpen(position, endPosition));
+                }
             }
             writtenBytes += endPosition - position;
         }

@@ -12,7 +12,6 @@ class ManyOpenReplicasTest {
     private static final Duration START_TIME_TARGET = Duration.ofSeconds(5);
 
     @Test
-    @ExpectedFailure("a start reads and verifies every open replica")
     void storeStartsWithinItsTargetAfterCrash() throws IOException {
         ModelledServer server = ModelledServer.formatServer(24_000_000_000_000L, 1);
         server.disk().setKeptContent(SparseDisk.KeptContent.ALL);

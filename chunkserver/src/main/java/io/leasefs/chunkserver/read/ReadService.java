@@ -29,7 +29,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
-/** The accepting side of {@code Protocols.READ}. Thread-safe. It uses the server's loop only to report damage. */
+/** The accepting side of {@code Protocols.READ}. Thread-safe. It uses the server's loop only for damaged and unverified replicas. */
 public final class ReadService {
     final LongAdder sentBytes = new LongAdder();
     private final SharedByteBudget budget;
@@ -99,6 +99,9 @@ public final class ReadService {
                     Protocols.MAX_READ_BYTES);
         }
         StoredReplica replica = findReplica(request);
+        if (isUnverified(replica)) {
+            return retryAfterVerification(loop, request, () -> startRead(loop, request));
+        }
         CompletableFuture<ByteBuf> result = replica == null ? null : readReplica(loop, replica, request);
         for (StoredReplica duplicate :
                 table.listDuplicates(new ChunkId(request.getFileId(), request.getChunkIndex()))) {
@@ -119,6 +122,9 @@ public final class ReadService {
         StoredReplica replica = findReplica(request);
         if (replica == null) {
             throw createUnavailable(request);
+        }
+        if (isUnverified(replica)) {
+            return retryAfterVerification(loop, request, () -> startMarkRead(loop, request));
         }
         Volume volume = volumes.getVolume(replica);
         // The index of a corrupt replica may have been rebuilt without some packets.
@@ -145,6 +151,33 @@ public final class ReadService {
         volume.failOnOutage(loop, result);
         return result.exceptionallyCompose(error ->
                 CompletableFuture.failedFuture(handleError(replica, request, DiskTasks.unwrapIoException(error))));
+    }
+
+    private static boolean isUnverified(@Nullable StoredReplica replica) {
+        return replica instanceof UnsealedReplica unsealed && unsealed.isLoadPending();
+    }
+
+    /** Neither error tells the reader that the replica lacks the bytes. */
+    private <T> CompletableFuture<T> retryAfterVerification(
+            EventLoop loop, ReadRequest request, DiskTasks.Task<CompletableFuture<T>> read) throws LeaseFsException {
+        var chunkId = new ChunkId(request.getFileId(), request.getChunkIndex());
+        if (request.getMayRefuse()) {
+            throw createUnverified(ErrorCode.READ_REFUSED, chunkId);
+        }
+        return CompletableFuture.supplyAsync(() -> replicaManager.verifyForRead(chunkId), serverLoop)
+                .thenCompose(result -> result)
+                .thenComposeAsync(
+                        isVerified -> {
+                            try {
+                                return isVerified
+                                        ? read.call()
+                                        : CompletableFuture.failedFuture(
+                                                createUnverified(ErrorCode.UNAVAILABLE, chunkId));
+                            } catch (IOException e) {
+                                return CompletableFuture.failedFuture(e);
+                            }
+                        },
+                        loop);
     }
 
     private CompletableFuture<ByteBuf> readReplica(EventLoop loop, StoredReplica replica, ReadRequest request) {
@@ -187,6 +220,11 @@ public final class ReadService {
                         && !replica.getChunkVersion().isOfOtherLease(ChunkVersion.of(request.getVersion()));
             case UnsealedReplica unsealed -> unsealed.getHeader().pipelineId() == request.getPipelineId();
         };
+    }
+
+    private static LeaseFsException createUnverified(ErrorCode code, ChunkId chunkId) {
+        return LeaseFsException.create(
+                code, "the server has not verified its replica of chunk %s since its start", chunkId);
     }
 
     private static LeaseFsException createUnavailable(ReadRequest request) {

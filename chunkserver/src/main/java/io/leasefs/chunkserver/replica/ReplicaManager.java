@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.leasefs.chunkserver.disk.DiskTasks;
+import io.leasefs.chunkserver.replica.LoadVerifier.Priority;
 import io.leasefs.chunkserver.store.ReplicaHeader;
 import io.leasefs.chunkserver.store.SealedReplica;
 import io.leasefs.chunkserver.store.StoredReplica;
@@ -28,12 +29,14 @@ import io.leasefs.protocol.wire.ReplicaReport;
 import io.leasefs.protocol.wire.ScanReplicas;
 import io.leasefs.protocol.wire.SealReplica;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,11 +47,17 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Operations on one chunk run in order. While one waits for the disk, only the failure of that disk can change the
  * chunk's table entry, so each continuation checks for that alone.
+ *
+ * <p>Invariant: no operation judges or changes a replica whose {@linkplain UnsealedReplica#isLoadPending load is pending}, because it
+ * appears empty. Such a replica is never a duplicate.
  */
 public final class ReplicaManager {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaManager.class);
     private static final int RETURNED_REPLICAS_PER_STEP = 512;
     private static final long RETURN_STEP_INTERVAL_NANOS = 4_000_000;
+
+    /** A request whose replica is still unverified by then has no effect, and is repeated. A command would delay the next term. */
+    private static final Duration MAX_VERIFICATION_WAIT = Duration.ofSeconds(3);
 
     private final EventLoop loop;
     private final VolumeSet volumes;
@@ -56,6 +65,8 @@ public final class ReplicaManager {
     private final ChunkOperationQueue operations;
     private final DiscardListener discardListener;
     private final ReadErrorRetries readErrorRetries;
+    private final LoadVerifier loadVerifier;
+    private final CompletableFuture<Void> inventoryAdded;
 
     public ReplicaManager(
             EventLoop loop,
@@ -69,10 +80,23 @@ public final class ReplicaManager {
         this.table = table;
         this.operations = new ChunkOperationQueue(loop);
         this.readErrorRetries = new ReadErrorRetries(loop, table, operations);
-        table.loadSealedReplicas(inventory).forEach(this::addLoadedReplica);
+        this.loadVerifier = new LoadVerifier(loop, this::publishVerifiedReplica);
+        this.inventoryAdded = addLoadedReplicas(table.loadSealedReplicas(inventory));
+        table.setQueryListener(replica -> DiskTasks.handleCompletion(
+                loop, loadVerifier.requestVerification(replica, Priority.COMMAND), () -> {}));
         volumes.addChangeListener(this::dropReplicasIfFailed);
         volumes.setReturnListener(this::addReturnedReplicas);
         volumes.setDamageListener(this::reportDamage);
+    }
+
+    /** Completes once the table has the whole inventory. Several replicas of one chunk are verified first, to choose the primary. */
+    public CompletableFuture<Void> waitForInventory() {
+        return inventoryAdded;
+    }
+
+    /** Verifies the chunk's primary replica for a reader, if that is pending. The result is false if it takes too long. */
+    public CompletableFuture<Boolean> verifyForRead(ChunkId chunkId) {
+        return waitForVerification(chunkId, Priority.CLIENT);
     }
 
     /**
@@ -83,7 +107,7 @@ public final class ReplicaManager {
     public CompletableFuture<OpenReplica> createReplica(
             ReplicaHeader header, long capacityBytes, Consumer<Failure> streamTerminator) {
         ChunkId chunkId = header.chunkId();
-        return operations.submitOperation(chunkId, () -> {
+        return submitAfterVerification(chunkId, () -> {
             StoredReplica primary = table.findReplica(chunkId);
             if (primary == null) {
                 return createOnVolume(header, capacityBytes, streamTerminator);
@@ -110,7 +134,7 @@ public final class ReplicaManager {
      * acknowledged beyond the recovered length.
      *
      * @param isSuperseded is called once, when the chunk's earlier operations have ended. If it returns true, the fence has no
-     *     effect and the result is empty.
+     *     effect and the result is empty, as it is after {@link #MAX_VERIFICATION_WAIT}.
      */
     public CompletableFuture<Optional<FenceResult>> fenceReplica(FenceReplica command, BooleanSupplier isSuperseded) {
         var chunkId = new ChunkId(command.getFileId(), command.getChunkIndex());
@@ -118,7 +142,10 @@ public final class ReplicaManager {
                 chunkId,
                 () -> isSuperseded.getAsBoolean()
                         ? completedFuture(Optional.<FenceResult>empty())
-                        : runFence(chunkId, command).thenApply(Optional::of));
+                        : waitForVerification(chunkId, Priority.COMMAND)
+                                .thenCompose(isVerified -> isVerified
+                                        ? runFence(chunkId, command).thenApply(Optional::of)
+                                        : completedFuture(Optional.empty())));
     }
 
     private CompletableFuture<FenceResult> runFence(ChunkId chunkId, FenceReplica command) {
@@ -146,7 +173,7 @@ public final class ReplicaManager {
      */
     CompletableFuture<List<StoredReplica>> stopReplicas(ScanReplicas command) {
         var chunkId = new ChunkId(command.getFileId(), command.getChunkIndex());
-        return operations.submitOperation(chunkId, () -> {
+        return submitAfterVerification(chunkId, () -> {
             List<StoredReplica> replicas = Stream.concat(
                             Stream.ofNullable(table.findReplica(chunkId)), table.listDuplicates(chunkId).stream())
                     .filter(replica -> command.getVersionsList().contains(replica.getVersion()))
@@ -181,10 +208,16 @@ public final class ReplicaManager {
         });
     }
 
-    /** Makes an open replica sealed or stale, and reports the chunk in any case. Never fails. */
+    /**
+     * Makes an open replica sealed or stale, and reports the chunk in any case. Never fails. An unverified replica is only reported, after
+     * its verification in the background.
+     */
     public CompletableFuture<Void> sealReplica(SealReplica command) {
         var chunkId = new ChunkId(command.getFileId(), command.getChunkIndex());
         return operations.submitOperation(chunkId, () -> {
+            if (LoadVerifier.isUnverified(table.findReplica(chunkId))) {
+                return completedFuture(null);
+            }
             promoteDuplicate(chunkId, duplicate -> duplicate.getVersion() == command.getVersion());
             OpenReplica replica = table.findOpenReplica(chunkId);
             if (replica == null) {
@@ -200,25 +233,34 @@ public final class ReplicaManager {
     /** Deletes the replica that {@code command} names. Never fails. */
     public CompletableFuture<Void> deleteReplica(DeleteReplica command) {
         var chunkId = new ChunkId(command.getFileId(), command.getChunkIndex());
-        return operations.submitOperation(chunkId, () -> {
-            if (command.getReported().getIsDuplicate()) {
-                return deleteDuplicate(chunkId, command.getReported());
-            }
-            StoredReplica replica = table.findReplica(chunkId);
-            OpenReplica open = table.findOpenReplica(chunkId);
-            boolean matches = command.getPipelineId() == PipelineIds.ANY_REPLICA
-                    || (open != null && open.hasPipelineId(command.getPipelineId()));
-            boolean isVoid =
-                    command.hasDiskFailureCount() && command.getDiskFailureCount() != table.getDiskFailureCount();
-            if (replica == null || !matches || isVoid) {
-                table.publishChange(chunkId);
-                return completedFuture(null);
-            }
-            if (!command.hasReported() || Duplicates.matchesReport(replica, command.getReported())) {
-                return discardReplica(replica, "was deleted");
-            }
-            return removePrimary(replica, "was deleted");
-        });
+        return operations.submitOperation(
+                chunkId,
+                () -> waitForVerification(chunkId, Priority.COMMAND)
+                        .thenCompose(isVerified -> isVerified ? runDelete(chunkId, command) : completedFuture(null)));
+    }
+
+    private CompletableFuture<Void> runDelete(ChunkId chunkId, DeleteReplica command) {
+        if (command.getReported().getIsDuplicate()) {
+            return deleteDuplicate(chunkId, command.getReported());
+        }
+        StoredReplica replica = table.findReplica(chunkId);
+        OpenReplica open = table.findOpenReplica(chunkId);
+        // A leader names a pipeline for a replica that was reported without packets, as an unverified one is.
+        boolean matches = command.getPipelineId() == PipelineIds.ANY_REPLICA
+                || (open != null && open.hasPipelineId(command.getPipelineId()) && !hasDurablePackets(open));
+        boolean isVoid = command.hasDiskFailureCount() && command.getDiskFailureCount() != table.getDiskFailureCount();
+        if (replica == null || !matches || isVoid) {
+            table.publishChange(chunkId);
+            return completedFuture(null);
+        }
+        if (!command.hasReported() || Duplicates.matchesReport(replica, command.getReported())) {
+            return discardReplica(replica, "was deleted");
+        }
+        return removePrimary(replica, "was deleted");
+    }
+
+    private static boolean hasDurablePackets(OpenReplica replica) {
+        return !replica.getStored().getDurable().equals(Progress.getDefaultInstance());
     }
 
     /**
@@ -227,7 +269,7 @@ public final class ReplicaManager {
      */
     public CompletableFuture<Void> installCopy(UnsealedReplica copy, Progress extent) {
         ChunkId chunkId = copy.getChunkId();
-        return operations.submitOperation(chunkId, () -> {
+        return submitAfterVerification(chunkId, () -> {
             if (copy.getHeader().pipelineId() == PipelineIds.SEALED_COPY) {
                 return copy.sealReplica(extent.getStartOffset(), extent.getEndOffset())
                         .thenCompose(this::replaceReplica);
@@ -504,20 +546,61 @@ public final class ReplicaManager {
         CompletableFuture<Void> result = completedFuture(null);
         for (List<StoredReplica> step : Lists.partition(replicas, RETURNED_REPLICAS_PER_STEP)) {
             result = result.thenComposeAsync(
-                    _ -> CompletableFuture.allOf(
-                            step.stream().map(this::addReturnedReplica).toArray(CompletableFuture[]::new)),
-                    task -> loop.schedule(RETURN_STEP_INTERVAL_NANOS, task));
+                    _ -> addLoadedReplicas(step), task -> loop.schedule(RETURN_STEP_INTERVAL_NANOS, task));
         }
         return result;
     }
 
-    private CompletableFuture<Void> addReturnedReplica(StoredReplica replica) {
+    private CompletableFuture<Void> addLoadedReplicas(List<StoredReplica> replicas) {
+        return CompletableFuture.allOf(
+                replicas.stream().map(this::submitLoadedReplica).toArray(CompletableFuture[]::new));
+    }
+
+    private CompletableFuture<Void> submitLoadedReplica(StoredReplica replica) {
         return operations.submitOperation(replica.getChunkId(), () -> {
-            if (!volumes.getVolume(replica).isFailed()) {
-                addLoadedReplica(replica);
+            Volume volume = volumes.getVolume(replica);
+            if (replica instanceof UnsealedReplica unsealed && unsealed.isLoadPending()) {
+                loadVerifier.addReplica(unsealed, volume);
             }
-            return completedFuture(null);
+            StoredReplica existing = table.findReplica(replica.getChunkId());
+            CompletableFuture<Void> verifications = existing == null
+                    ? completedFuture(null)
+                    : CompletableFuture.allOf(
+                            loadVerifier.requestVerification(existing, Priority.CLIENT),
+                            loadVerifier.requestVerification(replica, Priority.CLIENT));
+            return verifications.thenRun(() -> {
+                if (!volume.isFailed()) {
+                    addLoadedReplica(replica);
+                }
+            });
         });
+    }
+
+    private <T> CompletableFuture<T> submitAfterVerification(
+            ChunkId chunkId, Supplier<CompletableFuture<T>> operation) {
+        return operations.submitOperation(
+                chunkId,
+                () -> loadVerifier
+                        .requestVerification(table.findReplica(chunkId), Priority.CLIENT)
+                        .thenCompose(_ -> operation.get()));
+    }
+
+    /** The result is false if the primary replica is still unverified after {@link #MAX_VERIFICATION_WAIT}. */
+    private CompletableFuture<Boolean> waitForVerification(ChunkId chunkId, Priority priority) {
+        CompletableFuture<Boolean> result = loadVerifier
+                .requestVerification(table.findReplica(chunkId), priority)
+                .thenApply(_ -> true);
+        if (!result.isDone()) {
+            loop.schedule(MAX_VERIFICATION_WAIT.toNanos(), () -> result.complete(false));
+        }
+        return result;
+    }
+
+    private void publishVerifiedReplica(UnsealedReplica replica) {
+        if (isInTable(replica)) {
+            table.putOpenReplica(new OpenReplica(replica, volumes.getVolume(replica), false));
+            readErrorRetries.scheduleRetries(replica);
+        }
     }
 
     private void addLoadedReplica(StoredReplica replica) {

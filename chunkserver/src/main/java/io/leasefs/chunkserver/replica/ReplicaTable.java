@@ -35,12 +35,18 @@ public final class ReplicaTable {
     private final Map<ChunkId, List<StoredReplica>> duplicates = new ConcurrentSkipListMap<>();
     private final Set<ChunkId> corruptChunkIds = new TreeSet<>();
     private final List<Consumer<ChunkId>> changeListeners = new ArrayList<>();
+    private Consumer<UnsealedReplica> queryListener = _ -> {};
     private long sealedDigest;
     private int diskFailureCount;
 
     /** Adds a listener for every chunk whose report may have changed, or must be sent again. */
     public void addChangeListener(Consumer<ChunkId> listener) {
         changeListeners.add(listener);
+    }
+
+    /** Sets what runs for the open replica that a reader queries. */
+    void setQueryListener(Consumer<UnsealedReplica> listener) {
+        queryListener = listener;
     }
 
     /** Any thread may call it. A seal adds the sealed replica before it removes the open one, so one is found. */
@@ -129,6 +135,7 @@ public final class ReplicaTable {
     public ReplicaView describeView(ChunkId chunkId, long pipelineId) {
         OpenReplica open = openReplicas.get(chunkId);
         if (open != null && !open.isStale && open.hasPipelineId(pipelineId)) {
+            queryListener.accept(open.getStored());
             return open.describeView();
         }
         boolean isSealed = open != null ? open.isStale : sealedReplicas.findValue(chunkId) != null;
@@ -234,6 +241,7 @@ public final class ReplicaTable {
             report.setPipelineId(unsealed.getHeader().pipelineId())
                     .setDurable(unsealed.getDurable())
                     .setHasWriterVersion(!unsealed.getHeader().isFenced())
+                    .setIsUnverified(unsealed.isLoadPending())
                     .setIsDamaged(unsealed.getDamage() != null);
         }
         return report;

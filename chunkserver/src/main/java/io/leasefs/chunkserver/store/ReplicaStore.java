@@ -20,8 +20,9 @@ public interface ReplicaStore {
     Duration MAX_ERROR_DURATION = Duration.ofHours(1);
 
     /**
-     * Returns the inventory, and must complete before any other call. Every unsealed replica in it is verified unless it {@link UnsealedReplica#hasRestoredIndex}, and is
-     * durable and closed to appends. The packets of sealed replicas are not read.
+     * Returns the inventory, and must complete before any other call. Every unsealed replica in it is closed to appends. Unless
+     * {@linkplain UnsealedReplica#isLoadPending its load is pending}, it is durable, and is verified or
+     * {@linkplain UnsealedReplica#hasRestoredIndex has a restored index}. The packets of sealed replicas are not read.
      */
     CompletableFuture<List<StoredReplica>> loadReplicas();
 
@@ -41,6 +42,11 @@ public interface ReplicaStore {
 
     /** Returns whether I/O errors that may still end have hidden replicas or packets from the load. */
     default boolean isInventoryProvisional() {
+        return false;
+    }
+
+    /** Returns whether {@link UnsealedReplica#isLoadPending} holds for a replica of the inventory. */
+    default boolean hasPendingLoads() {
         return false;
     }
 

@@ -4,12 +4,27 @@ import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ReplicaDamage;
 import io.netty.buffer.ByteBuf;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A gapless prefix of a chunk's packets. Every method that returns a future first stops the appends. */
 public non-sealed interface UnsealedReplica extends StoredReplica {
     /** Returns the durable header. */
     ReplicaHeader getHeader();
+
+    /**
+     * Returns whether an earlier process wrote the packets, and {@link #completeLoad} has not succeeded. Until then only the header is
+     * known: the replica appears empty, and must not be read, verified, fenced or sealed.
+     */
+    boolean isLoadPending();
+
+    /**
+     * Finds the intact packets of a replica whose load is pending, in bounded steps, and syncs them. An unreadable replica is damaged.
+     * After a failure the load is still pending.
+     *
+     * @param isAwaited is called before each step, which runs at the priority of a read if it returns true, and otherwise in the background
+     */
+    CompletableFuture<Void> completeLoad(BooleanSupplier isAwaited);
 
     /** Returns the prefix that is durable and not known to be damaged. */
     Progress getDurable();

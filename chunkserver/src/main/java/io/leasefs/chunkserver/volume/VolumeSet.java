@@ -285,6 +285,7 @@ public final class VolumeSet {
             }
             if (!volume.isFailed()
                     && (volume.getStore().isInventoryProvisional()
+                            || volume.getStore().hasPendingLoads()
                             || volume.getJournalStatus().hasOfflineJournal())) {
                 usage.setHasProvisionalInventory(true);
             }

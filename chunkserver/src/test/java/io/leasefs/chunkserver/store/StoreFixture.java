@@ -2,6 +2,8 @@ package io.leasefs.chunkserver.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import io.leasefs.chunkserver.TestPackets;
 import io.leasefs.chunkserver.disk.LocalDisk;
 import io.leasefs.protocol.ChunkId;
@@ -71,9 +73,18 @@ public final class StoreFixture implements AppendListener {
                 new ChunkId(TestPackets.FILE_ID, chunkIndex), 3, TestPackets.EPOCH, 5, 0xFEDC_BA98_7654_3210L, false);
     }
 
-    /** Cuts the power, if it is on, and returns the new store's inventory. */
+    /** Cuts the power, if it is on, and returns the new store's verified inventory. */
     public List<StoredReplica> restartStore() {
-        return waitFor(startLoad());
+        List<StoredReplica> inventory = waitFor(startLoad());
+        completeLoads(inventory);
+        return inventory;
+    }
+
+    public void completeLoads(List<StoredReplica> inventory) {
+        waitFor(CompletableFuture.allOf(Streams.stream(Iterables.filter(inventory, UnsealedReplica.class))
+                .filter(UnsealedReplica::isLoadPending)
+                .map(replica -> replica.completeLoad(() -> true))
+                .toArray(CompletableFuture[]::new)));
     }
 
     public CompletableFuture<List<StoredReplica>> startLoad() {

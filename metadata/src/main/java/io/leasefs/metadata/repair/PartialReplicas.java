@@ -41,7 +41,7 @@ public final class PartialReplicas {
                 .filter(replica -> isSource(replica, file.extents(), chunkIndex))
                 .sorted(Comparator.comparing(
                                 (TrackedReplica replica) -> !replica.stream().isResponsive())
-                        .thenComparing(replica -> replica.report().getIsDamaged())
+                        .thenComparing(replica -> replica.report().getIsDamaged() || replica.isUnverified())
                         .thenComparingInt(replica -> Math.abs(replica.report().getChunkIndex() - chunkIndex)))
                 .toList();
         return limitSources(

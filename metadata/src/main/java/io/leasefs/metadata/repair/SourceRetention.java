@@ -33,7 +33,8 @@ public final class SourceRetention {
 
     /** An unsealed replica with another version gets the seal first, because only the next report shows its extent. */
     boolean mayDelete(SealedChunkState chunk, TrackedReplica replica) {
-        return !hasOutdatedReport(chunk, replica)
+        return !replica.isUnverified()
+                && !hasOutdatedReport(chunk, replica)
                 && !hasSalvageTail(chunk, replica)
                 && !overlapsUnderReplicatedChunk(chunk.file, replica);
     }
@@ -61,7 +62,7 @@ public final class SourceRetention {
      */
     boolean maySeal(SealedChunkState chunk, TrackedReplica replica) {
         if (!chunk.isCoveredBy(replica)) {
-            return true;
+            return !replica.isUnverified();
         }
         FileInode file = chunk.file;
         return !hasSalvageTail(chunk, replica)

@@ -61,7 +61,7 @@ public final class ChunkHolders {
         return replica.coversExtent(version, extents.getStartOffset(chunkIndex), extents.getEndOffset(chunkIndex))
                 || (isIntactAndUnsealed(replica)
                         && replica.getVersion() == version
-                        && replica.report().getHasWriterVersion());
+                        && (replica.report().getHasWriterVersion() || replica.isUnverified()));
     }
 
     /** A lost log may have sealed an open chunk of a file in salvage. */

@@ -28,7 +28,12 @@ public record TrackedReplica(ReportStream stream, ReplicaReport report) {
         return ChunkVersion.of(getVersion());
     }
 
-    /** Returns whether the replica had packets when it was reported. */
+    /** Returns whether the server has not read the replica since its start. It may hold any packets, or none. Another report follows. */
+    public boolean isUnverified() {
+        return report.getIsUnverified();
+    }
+
+    /** Returns whether the replica is known to have had packets when it was reported. */
     public boolean hasData() {
         return getState() == ReplicaState.SEALED
                 || getState() == ReplicaState.CORRUPT
@@ -44,9 +49,12 @@ public record TrackedReplica(ReportStream stream, ReplicaReport report) {
                 && report.getDurable().getEndOffset() >= endOffset;
     }
 
-    /** Returns the offsets within which the replica may hold intact packets. Only an undamaged one reports them. */
+    /** Returns the offsets within which the replica may hold intact packets. Only a verified, undamaged one reports them. */
     public Progress getPossibleExtent() {
-        return getState() == ReplicaState.SEALED || getState() == ReplicaState.CORRUPT || report.getIsDamaged()
+        return getState() == ReplicaState.SEALED
+                        || getState() == ReplicaState.CORRUPT
+                        || report.getIsDamaged()
+                        || isUnverified()
                 ? Progress.newBuilder()
                         .setStartOffset(report.getDurable().getStartOffset())
                         .setEndOffset(Packets.MAX_FILE_BYTES)

@@ -85,7 +85,7 @@ final class TrackedReplicaTable {
             return false;
         }
         objectsByChunk.computeIfAbsent(chunkId, _ -> new ArrayList<>(3)).add(replica);
-        if (replica.getState() != ReplicaState.SEALED && replica.hasData()) {
+        if (replica.getState() != ReplicaState.SEALED && (replica.hasData() || replica.isUnverified())) {
             chunksWithData.add(chunkId);
         }
         objectCount++;

@@ -277,7 +277,10 @@ final class Backlog implements Journal.Client {
                     }
                     readBlocks(buffer, extent.address());
                 }
-                if (replica.getDamage() == null && !replica.areIntactPackets(extent.position(), buffer)) {
+                // A pending load will find the same damage in the file.
+                if (!replica.isLoadPending()
+                        && replica.getDamage() == null
+                        && !replica.areIntactPackets(extent.position(), buffer)) {
                     hasDamagedExtent = true;
                 }
             }

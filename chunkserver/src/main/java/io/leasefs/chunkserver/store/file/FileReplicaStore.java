@@ -70,6 +70,11 @@ public final class FileReplicaStore implements ReplicaStore {
             .weigher((Long _, PacketIndex index) -> 256 + IndexFooter.getFooterBytes(index))
             .build();
 
+    int pendingLoadCount;
+
+    /** See {@link JournalPrefetch}. */
+    CompletableFuture<Void> prefetchEnd = CompletableFuture.completedFuture(null);
+
     private final FailedBlocks failedBlocks = new FailedBlocks();
     private final StoppableLoop maintenanceLoop;
     private final Predicate<ReplicaHeader> isJournaled;
@@ -170,6 +175,11 @@ public final class FileReplicaStore implements ReplicaStore {
     @Override
     public boolean isInventoryProvisional() {
         return journals.isProvisional();
+    }
+
+    @Override
+    public boolean hasPendingLoads() {
+        return pendingLoadCount > 0;
     }
 
     @Override

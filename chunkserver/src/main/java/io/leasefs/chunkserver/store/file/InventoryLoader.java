@@ -20,7 +20,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Combines the listing of a disk's replica files with the records of its journals. It writes neither, so it works on a full disk. */
+/**
+ * Combines the listing of a disk's replica files with the records of its journals. It writes neither, so it works on a full disk,
+ * and it opens no replica file, so its time does not grow with the unsealed replicas.
+ */
 final class InventoryLoader {
     private static final Logger LOG = LoggerFactory.getLogger(InventoryLoader.class);
 
@@ -44,9 +47,16 @@ final class InventoryLoader {
                 .loadJournals()
                 .thenCompose(journals -> DiskTasks.submitAction(
                                 store.attachedDisk.writeExecutor(), store.loop, () -> loader.listFiles(journals))
-                        .thenCompose(_ -> loader.scanReplicas(journals)))
-                .thenCompose(_ -> store.journals.startJournals())
+                        .thenCompose(_ -> loader.scanReplicas(journals))
+                        .thenCompose(_ -> store.journals.startJournals())
+                        .thenRun(() -> loader.startPrefetch(journals)))
                 .thenApply(_ -> loader.inventory);
+    }
+
+    private void startPrefetch(List<LoadedJournal> journals) {
+        store.prefetchEnd = CompletableFuture.allOf(journals.stream()
+                .map(loaded -> JournalPrefetch.prefetchPackets(store, loaded))
+                .toArray(CompletableFuture[]::new));
     }
 
     private void listFiles(List<LoadedJournal> journals) throws IOException {
@@ -70,8 +80,6 @@ final class InventoryLoader {
         store.recordHeader(fileName.header());
         hasReplicaWithEpoch |= fileName.header().packetEpoch() != Packets.NO_EPOCH;
         if (fileName.kind().hasPipeline()) {
-            // The previous process may have ended between a failed sync and its truncation.
-            store.disk.dropCleanPages(fileName.getPath());
             unsealedNames.put(fileName.serialNumber(), fileName);
         } else {
             inventory.add(new SealedReplicaFile(store, fileName));
@@ -112,7 +120,7 @@ final class InventoryLoader {
             addReplica(name, name, journal, new ReplayedReplica());
         }
         return CompletableFuture.allOf(unsealedReplicas.stream()
-                .map(replica -> replica.loadInto(inventory))
+                .map(replica -> replica.startLoad(inventory))
                 .toArray(CompletableFuture[]::new));
     }
 

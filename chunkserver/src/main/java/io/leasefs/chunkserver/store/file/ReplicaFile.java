@@ -20,6 +20,8 @@ final class ReplicaFile {
     /** Changes under this object's monitor, so that no open falls within a rename. */
     private volatile @Nullable String path;
 
+    private volatile boolean hasFailedSync;
+
     ReplicaFile(InventoryDisk disk, @Nullable ReplicaFileName name) {
         this.disk = disk;
         this.path = name == null ? null : name.getPath();
@@ -70,10 +72,24 @@ final class ReplicaFile {
         disk.startWriteback(getPath());
     }
 
+    synchronized void dropCleanPages() throws IOException {
+        disk.dropCleanPages(getPath());
+    }
+
     void syncFile() throws IOException {
         try (DiskFile file = openFile()) {
-            file.sync();
+            try {
+                file.sync();
+            } catch (IOException e) {
+                hasFailedSync = true;
+                throw e;
+            }
         }
+    }
+
+    /** Does not block. */
+    boolean hasFailedSync() {
+        return hasFailedSync;
     }
 
     /**

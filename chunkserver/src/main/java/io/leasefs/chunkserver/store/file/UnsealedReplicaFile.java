@@ -8,6 +8,7 @@ import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.store.ReplicaHeader;
 import io.leasefs.chunkserver.store.ReplicaStore;
 import io.leasefs.chunkserver.store.SealedReplica;
+import io.leasefs.chunkserver.store.StoredReplica;
 import io.leasefs.chunkserver.store.file.ReplicaFileName.Kind;
 import io.leasefs.chunkserver.store.journal.Journal;
 import io.leasefs.chunkserver.store.journal.JournalExtent;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -105,7 +107,7 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
         });
     }
 
-    /** Precedes {@link #loadInto}. {@code journal} is null unless the name has the id of one that the load could open. */
+    /** Precedes {@link #startLoad}. {@code journal} is null unless the name has the id of one that the load could open. */
     void attachRecords(@Nullable Journal journal, ReplayedReplica replayed) {
         areAppendsStopped = true;
         isTailLost = name.journalId() != ReplicaFileName.NO_JOURNAL
@@ -114,18 +116,39 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
         backlog = journal == null ? null : new Backlog(store, this, journal, replayed);
     }
 
+    /** Adds this replica to {@code inventory}. Its load stays pending unless it needs no I/O. */
+    CompletableFuture<Void> startLoad(List<StoredReplica> inventory) {
+        Backlog current = backlog;
+        if (!file.isCreated() && (current == null || current.tail.findFirstExtent() == null)) {
+            return loadInto(inventory);
+        }
+        deferLoad();
+        store.pendingLoadCount++;
+        inventory.add(this);
+        return completedFuture(null);
+    }
+
+    @Override
+    public CompletableFuture<Void> completeLoad(BooleanSupplier isAwaited) {
+        return store.prefetchEnd
+                .thenCompose(_ -> super.completeLoad(isAwaited))
+                .thenRun(() -> store.pendingLoadCount--);
+    }
+
     @Override
     public ReplicaStore getStore() {
         return store;
     }
 
     boolean hasPackets() {
-        return getDurable().getEndOffset() > 0;
+        return isLoadPending() || getDurable().getEndOffset() > 0;
     }
 
-    /** Returns whether no operation on the file is running. */
+    /** Returns whether destaging may start. After lost records, the name that it gives the file depends on the result of the load. */
     boolean isIdle() {
-        return fileOperations.isIdle();
+        Backlog current = backlog;
+        boolean needsLoad = current != null && current.journal.hasLostRecords();
+        return fileOperations.isIdle() && (!isLoadPending() || (store.prefetchEnd.isDone() && !needsLoad));
     }
 
     /** Returns whether more packets may follow. Otherwise a seal or a deletion usually follows within a second. */
@@ -286,10 +309,22 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
                 .thenCompose(_ -> CompletableFuture.allOf(detachBacklog(), store.waitForReleases())));
     }
 
+    /** The previous process may have ended between a failed sync and its truncation. */
+    @Override
+    protected void prepareLoad() throws IOException {
+        if (file.isCreated()) {
+            file.dropCleanPages();
+        }
+    }
+
     @Override
     protected void syncLoadedPackets() throws IOException {
         if (file.isCreated()) {
             file.syncFile();
+        }
+        // Only one sync reports a failed write of the earlier process, and destaging may have made it.
+        if (file.hasFailedSync()) {
+            throw new IOException("an earlier sync of the file has failed");
         }
     }
 

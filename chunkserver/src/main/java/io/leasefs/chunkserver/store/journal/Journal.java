@@ -276,7 +276,8 @@ public final class Journal {
         for (Client client : clients) {
             trimAddress = Math.min(trimAddress, client.getRetainedAddress());
         }
-        return descriptor.toBuilder()
+        return writer.summaries
+                .describeSummary(descriptor.toBuilder())
                 .setTrimAddress(trimAddress)
                 .setSyncedAddress(writer.getEndAddress())
                 .build();

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the tables of a journal from its trim address on. A batch with two invalid tables is the end, unless a valid one follows it or the data
- * disk states that it was synced. Then records are lost. Methods block.
+ * disk states that it was synced. Then records are lost. A table that {@link TableSummaries} repeat is not read from its batch. Methods block.
  */
 final class JournalReplay {
     /** Spans the longest batch, so one damaged table never hides the next. */
@@ -44,6 +44,7 @@ final class JournalReplay {
 
     private final JournalDescriptor descriptor;
     private final ByteBuffer window;
+    private final Map<Long, ByteBuffer> summarizedTables;
     private long windowAddress;
     private long unreadableEndAddress;
     private int readErrorCount;
@@ -53,6 +54,7 @@ final class JournalReplay {
         this.ring = ring;
         this.descriptor = descriptor;
         this.endAddress = descriptor.getTrimAddress();
+        this.summarizedTables = TableSummaries.readTables(ring, descriptor);
         int windowBytes = descriptor.getIsExternal() ? EXTERNAL_WINDOW_BYTES : LOCAL_WINDOW_BYTES;
         this.window = ByteBuffer.allocate((int) Math.min(windowBytes, descriptor.getSizeBytes()))
                 .limit(0);
@@ -66,6 +68,7 @@ final class JournalReplay {
     static JournalReplay replayFile(RingFile ring, JournalDescriptor descriptor) throws IOException {
         var replay = new JournalReplay(ring, descriptor);
         replay.readBatches();
+        replay.replicas.remove(TableSummaries.SERIAL_NUMBER);
         return replay;
     }
 
@@ -77,7 +80,8 @@ final class JournalReplay {
                 && !ring.isUnwritten(address)
                 && readErrorCount < MAX_READ_ERROR_COUNT) {
             int earlierErrorCount = readErrorCount;
-            Table table = findTable(address, false);
+            Table table = findSummarizedTable(address);
+            table = table != null ? table : findTable(address, false);
             isEndUnreadable |= address == endAddress && readErrorCount > earlierErrorCount;
             table = table != null ? table : findTable(address, true);
             if (table == null) {
@@ -97,6 +101,16 @@ final class JournalReplay {
         if (endAddress < descriptor.getSyncedAddress() || hasReadError) {
             lostRecords.addLostEnd();
         }
+    }
+
+    /** The first table must come from its batch, which shows that no later pass has overwritten the retained ones. */
+    private @Nullable Table findSummarizedTable(long address) {
+        ByteBuffer bytes = summarizedTables.remove(address);
+        if (bytes == null || endAddress == descriptor.getTrimAddress() || !lostRecords.isEmpty()) {
+            return null;
+        }
+        JournalBatch batch = JournalFormat.decodeTable(descriptor.getSalt(), bytes);
+        return batch == null ? null : new Table(address, bytes.limit(), batch);
     }
 
     /** Returns the table of a batch that starts with the block at {@code blockAddress}, or ends with it if {@code isTrailer}. */

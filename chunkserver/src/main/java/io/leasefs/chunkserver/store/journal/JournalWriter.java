@@ -42,6 +42,7 @@ final class JournalWriter {
     }
 
     final RecordQueue dataRequests;
+    final TableSummaries summaries;
 
     private final EventLoop loop;
     private final AttachedDisk device;
@@ -90,6 +91,7 @@ final class JournalWriter {
         this.trimAddress = descriptor.getTrimAddress();
         this.endAddress = endAddress;
         this.listener = listener;
+        this.summaries = new TableSummaries(descriptor, endAddress);
         this.dataRequests = new RecordQueue(sizeBytes, loop.getNanoTime());
         this.pacer = new CommitPacer(loop.getNanoTime());
     }
@@ -302,6 +304,11 @@ final class JournalWriter {
                     // A pause after a full batch would limit the rate of the journal itself.
                     if (!isExternal && batchBytes < Journal.MAX_BATCH_BYTES / 2) {
                         pacer.recordLocalBatchEnd(loop.getNanoTime(), (double) (endAddress - trimAddress) / sizeBytes);
+                    }
+                    Request summary = summaries.recordBatch(encodedTable, endAddress, hasData);
+                    if (summary != null) {
+                        controlRequests.add(summary);
+                        hasDueControlRequest = true;
                     }
                     completeBatch(requests, address, payloadAddress);
                 },

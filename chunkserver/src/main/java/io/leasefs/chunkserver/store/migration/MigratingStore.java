@@ -134,6 +134,11 @@ public final class MigratingStore implements ReplicaStore {
     }
 
     @Override
+    public boolean hasPendingLoads() {
+        return files.hasPendingLoads();
+    }
+
+    @Override
     public boolean hasLostRecords() {
         return files.hasLostRecords();
     }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNullElseGet;
 
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.disk.TaskAbortedException;
@@ -32,8 +33,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,6 +55,9 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
      * flush.
      */
     private static final Duration MAX_DEFERRAL = Duration.ofMillis(1500);
+
+    /** A flush on the same disk may wait for one such read of a pending load, which takes a hard disk 20 ms. */
+    private static final int LOAD_STEP_BYTES = 2 << 20;
 
     /** A blocking read of the stored packets. */
     protected interface PacketRead<T> {
@@ -75,6 +81,9 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
 
     /** Whether an earlier process wrote the packets, so that the end of the synced bytes is unknown. */
     private boolean isLoaded;
+
+    /** Is cleared after the other results of the load are set. */
+    private volatile boolean isLoadPending;
 
     private volatile boolean hasRestoredIndex;
 
@@ -126,6 +135,9 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
     protected abstract CompletableFuture<SealedReplica> storeSeal(PacketIndex sealedIndex);
 
     protected abstract CompletableFuture<Void> removeStoredReplica();
+
+    /** Precedes the first read of {@link #completeLoad}. Blocks. */
+    protected void prepareLoad() throws IOException {}
 
     /** Makes durable what an earlier process wrote. Blocks. */
     protected abstract void syncLoadedPackets() throws IOException;
@@ -271,6 +283,7 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
 
     @Override
     public final CompletableFuture<Void> verifyPackets() {
+        checkLoaded();
         return stopAppends().thenCompose(_ -> {
             if (index.packetBytes() == 0 && damage == null) {
                 return CompletableFuture.completedFuture(null);
@@ -331,6 +344,32 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
                         loop,
                         this::loadPackets)
                 .thenRun(() -> inventory.add(this));
+    }
+
+    /** Replaces {@link #loadInto} for a replica whose packets {@link #completeLoad} finds. */
+    protected final void deferLoad() {
+        appendsStopped = CompletableFuture.completedFuture(null);
+        isLoaded = true;
+        isLoadPending = true;
+    }
+
+    @Override
+    public final boolean isLoadPending() {
+        return isLoadPending;
+    }
+
+    @Override
+    public CompletableFuture<Void> completeLoad(BooleanSupplier isAwaited) {
+        checkState(isLoadPending, "replica of chunk %s is loaded", getChunkId());
+        Supplier<Executor> diskExecutor =
+                () -> isAwaited.getAsBoolean() ? attachedDisk.readExecutor() : attachedDisk.backgroundExecutor();
+        return DiskTasks.submitAction(diskExecutor.get(), loop, this::prepareLoad)
+                .thenCompose(_ -> scanInSteps(new PacketIndexBuilder(), diskExecutor))
+                .thenCompose(scan -> DiskTasks.submitAction(diskExecutor.get(), loop, () -> syncScannedPackets(scan))
+                        .thenRun(() -> {
+                            applyScan(scan);
+                            isLoadPending = false;
+                        }));
     }
 
     protected final void markFailed() {
@@ -396,11 +435,44 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
     }
 
     private void loadPackets() throws IOException {
-        applyScan(scanStoredPackets(indexBuilder));
+        PacketScan scan = scanStoredPackets(indexBuilder);
+        applyScan(scan);
+        syncScannedPackets(scan);
+    }
+
+    /** The last step scans the end of the packets, or all that follow the first damage. */
+    private CompletableFuture<PacketScan> scanInSteps(PacketIndexBuilder builder, Supplier<Executor> diskExecutor) {
+        Executor executor =
+                requireNonNullElseGet(findReadExecutor(builder.getPacketBytes() + LOAD_STEP_BYTES), diskExecutor);
+        return DiskTasks.submitTask(
+                        executor,
+                        loop,
+                        () -> tryScanStep(builder)
+                                ? Optional.<PacketScan>empty()
+                                : Optional.of(scanStoredPackets(builder)))
+                .thenCompose(scan -> scan.map(CompletableFuture::completedFuture)
+                        .orElseGet(() -> scanInSteps(builder, diskExecutor)));
+    }
+
+    /** Adds the intact packets of one step to {@code builder}. Returns false if there are none, or the step would be the last. Blocks. */
+    private boolean tryScanStep(PacketIndexBuilder builder) {
+        long position = builder.getPacketBytes();
         try {
-            if (index.packetBytes() > 0) {
+            return readWithOwnFailedBlocks(reader -> reader.file().getSize() - position > LOAD_STEP_BYTES
+                    && reader.addNextPackets(builder, LOAD_STEP_BYTES) > 0);
+        } catch (IOException _) {
+            // The scan of the remaining bytes classifies the error.
+            return false;
+        }
+    }
+
+    private void syncScannedPackets(PacketScan scan) throws ResourceLimitException {
+        try {
+            if (scan.index().packetBytes() > 0) {
                 syncLoadedPackets();
             }
+        } catch (ResourceLimitException e) {
+            throw e;
         } catch (IOException e) {
             logError("Cannot sync", e);
             isFailed = true;
@@ -419,6 +491,7 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
     /** Runs {@code modification} after the appends. Its failure fails the replica, unless only a resource was lacking. */
     private <T extends @Nullable Object> CompletableFuture<T> modifyReplica(
             Supplier<CompletableFuture<T>> modification) {
+        checkLoaded();
         return stopAppends()
                 .thenCompose(_ -> isFailed
                         ? CompletableFuture.<T>failedFuture(
@@ -429,6 +502,10 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
                         recordFailure(DiskTasks.unwrapIoException(error));
                     }
                 });
+    }
+
+    private void checkLoaded() {
+        checkState(!isLoadPending, "the load of the replica of chunk %s is pending", getChunkId());
     }
 
     private void recordFailure(IOException error) {

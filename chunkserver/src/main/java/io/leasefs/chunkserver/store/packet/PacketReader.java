@@ -67,6 +67,21 @@ public record PacketReader(
         return index;
     }
 
+    /** Does what {@link #addIntactPackets} does with the {@code lengthBytes} that follow the packets of {@code builder}. */
+    int addNextPackets(PacketIndexBuilder builder, int lengthBytes) throws IOException {
+        long position = builder.getPacketBytes();
+        ByteBuf buffer = allocator.buffer(lengthBytes, lengthBytes);
+        try {
+            IOException error = tryRead(buffer, position, lengthBytes);
+            if (error != null) {
+                throw error;
+            }
+            return addIntactPackets(builder, buffer, getFraming(position));
+        } finally {
+            buffer.release();
+        }
+    }
+
     /** Implements {@link io.leasefs.chunkserver.store.StoredReplica#readPackets} with one read of the file. */
     public ByteBuf readPackets(PacketIndex packetIndex, long offset, int length) throws IOException {
         long extentStart = packetIndex.extent().getStartOffset();
