@@ -12,7 +12,8 @@ enum Scenario {
     OLD_REPLICA,
     EXCESS_DAMAGE,
     DEGRADED_CLUSTER,
-    ZONE_OUTAGE;
+    ZONE_OUTAGE,
+    LEADER_OUTAGE;
 
     /** No server of another cluster may be running on {@code scheduler}. */
     void runScenario(Scheduler scheduler, RunStatistics statistics) {
@@ -27,6 +28,7 @@ enum Scenario {
                     statistics.countEvent("excess damage, " + ExcessDamageScenario.runScenario(scheduler));
                 case DEGRADED_CLUSTER -> DegradedClusterScenario.runScenario(scheduler);
                 case ZONE_OUTAGE -> ZoneOutageScenario.runScenario(scheduler);
+                case LEADER_OUTAGE -> LeaderOutageScenario.runScenario(scheduler);
             }
         } catch (LeaseFsException error) {
             throw new InvariantViolation(

@@ -1,6 +1,7 @@
 package io.leasefs.benchmarks.emulation;
 
 import io.leasefs.client.metadata.Session;
+import io.leasefs.client.write.ChunkAllocation;
 import io.leasefs.client.write.ChunkPlacement;
 import io.leasefs.client.write.ReservePlanner;
 import io.leasefs.protocol.runtime.EventLoop;
@@ -63,6 +64,7 @@ final class EmulatedStream {
     private long planningNanos;
     private long retryNanos = Long.MIN_VALUE;
     private boolean hasAllReserves;
+    private boolean allowsOverlap = true;
     private boolean isAllocating;
     private boolean isLogging;
     private boolean isSealing;
@@ -127,6 +129,7 @@ final class EmulatedStream {
             if (!chunk.isRetired && server.suspectStoppedMembers(chunk.placement)) {
                 chunk.isRetired = true;
                 hasBrokenChunk = true;
+                allowsOverlap = false;
                 planner.recordLoss(loop.getNanoTime());
             }
         }
@@ -171,6 +174,12 @@ final class EmulatedStream {
     }
 
     private void switchChunk() {
+        int reserveCount = (int) chunks.stream()
+                .filter(chunk -> isLoggedReserve(chunk) && !chunk.placement.isStandby())
+                .count();
+        if (planner.allowsGrowth(reserveCount, server.client.isLeaderAbsent(), true, loop.getNanoTime())) {
+            limitOffset = Math.max(limitOffset, writtenLength);
+        }
         if (activeChunk != null && (activeChunk.isRetired || writtenLength > limitOffset)) {
             activeChunk.isRetired = true;
             activeChunk = null;
@@ -205,6 +214,7 @@ final class EmulatedStream {
 
     private void commitFlush(EmulatedChunk chunk) {
         flushedLength = writtenLength;
+        allowsOverlap = true;
         chunk.endOffset = flushedLength;
         planner.recordFlush(loop.getNanoTime(), flushedLength);
     }
@@ -230,11 +240,17 @@ final class EmulatedStream {
             return;
         }
         isAllocating = true;
+        var plan = new ChunkAllocation(planner, state, decision);
+        AllocatePipeline.Builder request = plan.createRequest(allowsOverlap)
+                .setLease(lease)
+                .addAllSilentStorageIds(state.isUrgent() ? state.suspectIds() : Set.of());
         server.client
-                .callLeader(MetadataRequest.newBuilder().setAllocate(createAllocation(state, decision.omittedZone())))
+                .callLeader(MetadataRequest.newBuilder().setAllocate(request))
                 .whenComplete((response, error) -> {
                     isAllocating = false;
-                    if (error != null || !createChunk(response.getPipeline(), state, decision)) {
+                    if (error != null
+                            || !createChunks(plan.selectTargets(response.getPipeline(), loop.getNanoTime()))) {
+                        allowsOverlap = false;
                         retryNanos = loop.getNanoTime() + RETRY_NANOS;
                         loop.schedule(RETRY_NANOS, this::advanceStream);
                     }
@@ -242,38 +258,15 @@ final class EmulatedStream {
                 });
     }
 
-    private AllocatePipeline.Builder createAllocation(ReservePlanner.State state, String omittedZone) {
-        Set<Long> suspectIds = state.suspectIds();
-        AllocatePipeline.Builder request = AllocatePipeline.newBuilder()
-                .setLease(lease)
-                .setOmittedZone(omittedZone)
-                .addAllSuspectStorageIds(suspectIds)
-                .addAllSilentStorageIds(state.isUrgent() ? suspectIds : Set.of());
-        for (ReservePlanner.Chunk chunk : state.chunks()) {
-            if (!chunk.isReserved() || !chunk.placement().isStandby()) {
-                Pipeline.Builder pipeline = request.addOpenPipelinesBuilder();
-                chunk.placement()
-                        .memberIds()
-                        .forEach(storageId -> pipeline.addMembersBuilder().setStorageId(storageId));
+    /** Returns false if there is no target. It also does so at the first target with a stopped member, and omits the rest. */
+    private boolean createChunks(List<ChunkAllocation.Target> targets) {
+        for (ChunkAllocation.Target target : targets) {
+            if (isStopped || server.suspectStoppedMembers(target.placement())) {
+                return false;
             }
+            createReplicas(target.placement());
         }
-        return request;
-    }
-
-    /** Returns false if the planner refuses the pipeline, or if a member is stopped. */
-    private boolean createChunk(Pipeline pipeline, ReservePlanner.State state, ReservePlanner.Decision decision) {
-        ChunkPlacement placement =
-                ChunkPlacement.fromPipeline(pipeline, !decision.omittedZone().isEmpty());
-        boolean isAccepted = switch (decision.action()) {
-            case SEEK_ALTERNATIVE -> planner.isImprovement(state, placement, loop.getNanoTime());
-            case SEEK_STANDBY -> planner.isStandby(state, placement, decision.omittedZone(), loop.getNanoTime());
-            case CREATE, NONE -> true;
-        };
-        if (isStopped || !isAccepted || server.suspectStoppedMembers(placement)) {
-            return false;
-        }
-        createReplicas(placement);
-        return true;
+        return !targets.isEmpty();
     }
 
     private void createReplicas(ChunkPlacement placement) {
@@ -286,12 +279,12 @@ final class EmulatedStream {
         });
     }
 
-    /** Unless the stream has no reserve, one edit logs a whole series of allocations. */
+    /** Unless a flush waits, one edit logs a whole series of allocations. */
     private void logChunks() {
         int chunkLimit = createdChunkLimit;
         if (isLogging
                 || loggedChunkLimit == chunkLimit
-                || (isAllocating && chunks.stream().anyMatch(this::isLoggedReserve))) {
+                || ((isAllocating || chunkLimit < nextChunkIndex) && !isFlushPending())) {
             return;
         }
         AddChunks.Builder edit = AddChunks.newBuilder().setLease(lease);

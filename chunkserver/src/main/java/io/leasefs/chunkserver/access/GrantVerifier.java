@@ -92,6 +92,14 @@ public final class GrantVerifier {
                 : createDenial(scope, create.getFileId());
     }
 
+    /** Returns whether the leader has ever allocated the members of {@code other} to the lease of {@code create}. */
+    public boolean isOfSameLease(CreateReplica other, CreateReplica create) {
+        return other.getGrant()
+                        .getPipelineDigest()
+                        .equals(GrantSigner.computePipelineDigest(create.getVersion(), other.getMembersList()))
+                && signer.isAuthentic(other.getGrant(), create.getFileId());
+    }
+
     private @Nullable Failure findRefusal(AccessGrant grant, Scope scope, long fileId) {
         return grant.getScope() == scope && signer.isAuthentic(grant, fileId)
                 ? findExpiry(grant, fileId)

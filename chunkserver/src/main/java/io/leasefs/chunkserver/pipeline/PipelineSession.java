@@ -52,6 +52,9 @@ final class PipelineSession implements ConnectionListener<PipelineRequest> {
         if (request.hasPace() && stream instanceof ReplicaWriteStream writeStream) {
             writeStream.updatePace(request.getPace());
         }
+        if (request.getLaterChunksCount() > 0 && stream instanceof ReplicaWriteStream writeStream) {
+            writeStream.announceChunks(request.getLaterChunksList());
+        }
         switch (request.getBodyCase()) {
             case APPEND -> {
                 if (stream instanceof ReplicaWriteStream writeStream) {

@@ -10,6 +10,7 @@ import io.leasefs.chunkserver.volume.Volume;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.ReserveLimits;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.pipeline.WriteStream;
 import io.leasefs.protocol.wire.CreateReplica;
@@ -19,6 +20,7 @@ import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.LeaseId;
 import io.leasefs.protocol.wire.MemberStatus;
 import io.leasefs.protocol.wire.MemberTiming;
+import io.leasefs.protocol.wire.OpenChunk;
 import io.leasefs.protocol.wire.PipelineResponse;
 import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ServerEndpoint;
@@ -113,9 +115,10 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
         }
         var header = new ReplicaHeader(
                 chunkId, create.getVersion(), getPacketEpoch(), create.getAttempt(), create.getPipelineId(), false);
+        long requiredBytes = create.getExpectedBytes() > 0 ? create.getExpectedBytes() : create.getCapacityBytes();
         DiskTasks.handleResult(
                 service.loop,
-                service.replicaManager.createReplica(header, create.getCapacityBytes(), this::failStream),
+                service.replicaManager.createReplica(header, requiredBytes, this::failStream),
                 this::attachReplica,
                 this::failLocally);
         publishDelay();
@@ -222,6 +225,29 @@ final class ReplicaWriteStream implements SessionStream, AppendListener, WriteSt
         if (downstream != null) {
             downstream.setPace(pace);
         }
+    }
+
+    /** Passes {@code laterChunks} to the followers, who connect to their members. So the leader must have signed those. */
+    void announceChunks(List<CreateReplica> laterChunks) {
+        if (replica == null
+                || laterChunks.size() > ReserveLimits.MAX_LATER_CHUNKS
+                || !laterChunks.stream().allMatch(chunk -> service.grants.isOfSameLease(chunk, create))) {
+            failLocally(createViolation("has later_chunks that are too early, too many, or without a valid grant"));
+            return;
+        }
+        replica.setLaterChunks(laterChunks.stream().map(this::describeChunk).toList());
+        service.watches.notifyWatches(chunkId);
+    }
+
+    private OpenChunk describeChunk(CreateReplica laterChunk) {
+        OpenChunk.Builder chunk = OpenChunk.newBuilder()
+                .setChunkIndex(laterChunk.getChunkIndex())
+                .setPipelineId(laterChunk.getPipelineId())
+                .setVersion(create.getVersion());
+        for (ServerEndpoint member : laterChunk.getMembersList()) {
+            chunk.addMembersBuilder().setStorageId(member.getStorageId()).setAddress(member.getAddress());
+        }
+        return chunk.build();
     }
 
     void endDeferral() {

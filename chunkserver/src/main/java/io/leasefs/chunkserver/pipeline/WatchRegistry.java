@@ -67,7 +67,9 @@ final class WatchRegistry {
 
         void sendViewIfChanged() {
             ReplicaView view = table.describeView(chunkId, query.getPipelineId());
+            boolean hasSameLaterChunks = view.getLaterChunksList().equals(sentView.getLaterChunksList());
             if (view.getState() == sentView.getState()
+                    && hasSameLaterChunks
                     && view.getIsReceiving() == sentView.getIsReceiving()
                     && view.getCommitted().getFlushPoint()
                             == sentView.getCommitted().getFlushPoint()) {
@@ -80,7 +82,15 @@ final class WatchRegistry {
                 return;
             }
             sentView = view;
-            session.sendResponse(streamId, PipelineResponse.newBuilder().setReplicaView(view));
+            session.sendResponse(
+                    streamId,
+                    PipelineResponse.newBuilder()
+                            .setReplicaView(
+                                    hasSameLaterChunks
+                                            ? view.toBuilder()
+                                                    .clearLaterChunks()
+                                                    .build()
+                                            : view));
             if (view.getState() != ReplicaView.State.CONTINUOUS) {
                 close();
             }

@@ -3,8 +3,10 @@ package io.leasefs.chunkserver.replica;
 import io.leasefs.chunkserver.store.UnsealedReplica;
 import io.leasefs.chunkserver.volume.Volume;
 import io.leasefs.protocol.wire.Failure;
+import io.leasefs.protocol.wire.OpenChunk;
 import io.leasefs.protocol.wire.Progress;
 import io.leasefs.protocol.wire.ReplicaView;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +17,7 @@ public final class OpenReplica {
     private final boolean isCreatedByThisProcess;
     private @Nullable Consumer<Failure> streamTerminator;
     private @Nullable Progress committed;
+    private List<OpenChunk> laterChunks = List.of();
     private boolean hasPackets;
 
     /** Whether a fence has arrived, also if its version is not durable. */
@@ -55,6 +58,11 @@ public final class OpenReplica {
     /** Records, on the head only, what is durable on every member. */
     public void setCommitted(Progress progress) {
         committed = progress;
+    }
+
+    /** Records the chunks in which the writer may continue. */
+    public void setLaterChunks(List<OpenChunk> chunks) {
+        laterChunks = chunks;
     }
 
     /** Records that the write stream has ended. */
@@ -102,7 +110,7 @@ public final class OpenReplica {
                 .setDurable(stored.getDurable())
                 .setIsReceiving(streamTerminator != null);
         if (committed != null && isContinuous()) {
-            view.setCommitted(committed);
+            view.setCommitted(committed).addAllLaterChunks(laterChunks);
         }
         return view.build();
     }

@@ -13,6 +13,7 @@ import io.leasefs.protocol.wire.MetadataRequestOrBuilder;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.OpenChunk;
 import io.leasefs.protocol.wire.PartPage;
+import io.leasefs.protocol.wire.Pipeline;
 import io.leasefs.protocol.wire.SealedChunk;
 import io.leasefs.protocol.wire.SessionGrant;
 import java.time.Duration;
@@ -33,8 +34,7 @@ final class ResponseValidator {
             case OPEN_SESSION -> isValidSession(response.getSession());
             case EDIT ->
                 response.hasEditResult()
-                        && (!response.hasFirstPipeline()
-                                || response.getFirstPipeline().getMembersCount() == Protocols.REPLICA_COUNT)
+                        && (!response.hasFirstPipeline() || isValidPipeline(response.getFirstPipeline()))
                         && isValidEditResult(request.getEdit(), response.getEditResult());
             case STAT_PATH, STAT_ENTRY ->
                 response.hasStatus() && isValidOffset(response.getStatus().getLength());
@@ -62,7 +62,7 @@ final class ResponseValidator {
                         && (!response.getFeedPage().getHasMore()
                                 || response.getFeedPage().getFeedsCount() > 0);
             case RETENTION_PATH -> response.hasRetention();
-            case ALLOCATE -> response.getPipeline().getMembersCount() == Protocols.REPLICA_COUNT;
+            case ALLOCATE -> isValidPipeline(response.getPipeline());
             case LIST_TOKENS_AFTER_NAME ->
                 response.hasTokenPage()
                         && (response.getTokenPage().getTokensCount() > 0
@@ -86,6 +86,12 @@ final class ResponseValidator {
             case GET_STATUS -> response.hasClusterStatus();
             case PING, RENEW_SESSION_ID, CLOSE_SESSION_ID, REPORT_BAD_REPLICA, ADMIN, BODY_NOT_SET -> true;
         };
+    }
+
+    private static boolean isValidPipeline(Pipeline pipeline) {
+        return pipeline.getMembersCount() == Protocols.REPLICA_COUNT
+                && pipeline.getLaterPipelinesList().stream().allMatch(ResponseValidator::isValidPipeline)
+                && pipeline.getStandbyPipelinesList().stream().allMatch(ResponseValidator::isValidPipeline);
     }
 
     private static boolean isValidSession(SessionGrant grant) {

@@ -100,7 +100,7 @@ final class FileLayout {
         openExtents
                 .keySet()
                 .removeIf(chunkIndex ->
-                        list.getOpenChunksList().stream().noneMatch(chunk -> chunk.getChunkIndex() == chunkIndex));
+                        watches.stream().noneMatch(watch -> watch.getChunk().getChunkIndex() == chunkIndex));
         for (OpenChunkWatch watch : watches) {
             Extent extent = watch.findExtent(provenLength);
             if (extent != null && checkChunk(extent.version(), extent.startOffset())) {

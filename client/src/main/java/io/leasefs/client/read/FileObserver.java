@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.leasefs.client.runtime.Backoff;
 import io.leasefs.client.runtime.ClientLoop;
 import io.leasefs.client.runtime.Deadline;
+import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.VisibleLength;
 import io.leasefs.protocol.config.Units;
 import io.leasefs.protocol.error.LeaseFsException;
@@ -16,6 +17,7 @@ import io.leasefs.protocol.wire.ListChunks;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.OpenChunk;
+import io.leasefs.protocol.wire.ReplicaView;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -26,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Lists a file's chunks, watches the open ones, and lists again until it is stopped. Every list and view is obtained
  * after the observer started, so the first exact length is linearizable. Views of a chunk are discarded as soon as a
- * list no longer shows it as open. Confined to the group's loop.
+ * list no longer shows it as open. A follower also watches the chunks that heads announce, so that it needs no leader where its
+ * writer needs none. Confined to the group's loop.
  */
 final class FileObserver implements OpenChunkWatch.Listener, ClientLoop.Operation {
     private static final long IDLE_LIST_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
@@ -162,11 +165,32 @@ final class FileObserver implements OpenChunkWatch.Listener, ClientLoop.Operatio
     }
 
     @Override
-    public void onViewChanged(boolean hasStopped) {
+    public void onViewChanged(ReplicaView view, boolean hasStopped) {
+        for (OpenChunk chunk : view.getLaterChunksList()) {
+            if (isFollowing
+                    && isNewerThanList(chunk)
+                    && chunk.getMembersCount() == Protocols.REPLICA_COUNT
+                    && watches.size() < Protocols.MAX_OPEN_CHUNKS) {
+                watches.computeIfAbsent(chunk.getChunkIndex(), index -> createWatch(chunk))
+                        .startQueries();
+            }
+        }
         if (hasStopped) {
             backoff.reset();
         }
         publishObservation(hasStopped);
+    }
+
+    /** Returns whether the lease of {@link #list} has logged {@code chunk} after that list was made. */
+    private boolean isNewerThanList(OpenChunk chunk) {
+        InodeStatus status = list.getStatus();
+        return status.getIsOpen()
+                && chunk.getVersion() == status.getEpoch()
+                && chunk.getChunkIndex() >= status.getChunkCount();
+    }
+
+    private OpenChunkWatch createWatch(OpenChunk chunk) {
+        return new OpenChunkWatch(group, list.getStatus().getInodeId(), () -> list.getGrant(), chunk, this);
     }
 
     private void startWithTimeout(Duration timeout) {
@@ -246,20 +270,29 @@ final class FileObserver implements OpenChunkWatch.Listener, ClientLoop.Operatio
         }
         list = newList;
         priorLength = knownLength;
-        long fileId = list.getStatus().getInodeId();
-        request.setFileId(fileId);
+        request.setFileId(list.getStatus().getInodeId());
         Map<Integer, OpenChunkWatch> previousWatches = watches;
         watches = new LinkedHashMap<>();
         for (OpenChunk chunk : list.getOpenChunksList()) {
             OpenChunkWatch watch = previousWatches.remove(chunk.getChunkIndex());
+            if (watch != null && watch.getChunk().getPipelineId() != chunk.getPipelineId()) {
+                watch.close();
+                watch = null;
+            }
             if (watch == null) {
-                watch = new OpenChunkWatch(group, fileId, () -> list.getGrant(), chunk, this);
+                watch = createWatch(chunk);
                 backoff.reset();
             }
             watches.put(chunk.getChunkIndex(), watch);
             watch.startQueries();
         }
-        previousWatches.values().forEach(OpenChunkWatch::close);
+        previousWatches.forEach((chunkIndex, watch) -> {
+            if (isNewerThanList(watch.getChunk())) {
+                watches.put(chunkIndex, watch);
+            } else {
+                watch.close();
+            }
+        });
         publishObservation(false);
         if (hasDeadlinePassed) {
             fail(createTimeout(group.getOperationTimeout()));

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class OpenChunkWatch {
     interface Listener {
         /** Reports a new view. {@code hasStopped} means that a replica ceased to receive packets. */
-        void onViewChanged(boolean hasStopped);
+        void onViewChanged(ReplicaView view, boolean hasStopped);
     }
 
     private final ReaderGroup group;
@@ -46,6 +46,10 @@ final class OpenChunkWatch {
                 .build();
         this.views = new ArrayList<>(Collections.nCopies(chunk.getMembersCount(), ReplicaView.getDefaultInstance()));
         this.streams = new QueryStream[chunk.getMembersCount()];
+    }
+
+    OpenChunk getChunk() {
+        return chunk;
     }
 
     /** Returns the latest view of each member, head first. */
@@ -147,7 +151,7 @@ final class OpenChunkWatch {
                         } else if (memberIndex == 0) {
                             cancelHedge();
                         }
-                        listener.onViewChanged(hasStopped);
+                        listener.onViewChanged(view, hasStopped);
                     }
 
                     @Override

@@ -11,16 +11,17 @@ import io.leasefs.protocol.wire.AllocatePipeline;
 import io.leasefs.protocol.wire.CreateReplica;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.Pipeline;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * empty replicas, and only then is the chunk logged. Confined to the writer's loop.
  */
 final class ChunkCreator {
+    /** One slow server must not leave a recording without the reserves that are ready. */
+    private static final long MAX_SERIES_NANOS = Duration.ofMillis(250).toNanos();
 
     /** @param formerSuspectIds those that the leader was asked to avoid, and used only for lack of others */
     private record Attempt(WriterChunk chunk, long startNanos, Set<Long> formerSuspectIds) {}
@@ -54,6 +57,7 @@ final class ChunkCreator {
 
     private @Nullable CompletableFuture<MetadataResponse> allocation;
     private boolean hasLoggedChunk;
+    private boolean omitsGrowth;
     private boolean isStopped;
 
     /** Creates an idle creator, which measures the age of its attempts with {@code waitClock}. */
@@ -96,50 +100,38 @@ final class ChunkCreator {
         return allocation == null && queue.canAllocate(attempts.size(), loop.getNanoTime());
     }
 
-    /**
-     * Requests a pipeline that differs from those of {@code state}, and starts an attempt if {@code filter} accepts it.
-     *
-     * @param omittedZone a zone that the pipeline should do without, or the empty string
-     */
-    void createChunk(ReservePlanner.State state, String omittedZone, Predicate<ChunkPlacement> filter) {
+    /** Requests the pipelines of {@code plan}, and starts an attempt on each that it accepts. */
+    void createChunks(ChunkAllocation plan) {
         Optional<Pipeline> allocatedPipeline = preferredPipelines.takeAllocatedPipeline(loop.getNanoTime());
         allocation = allocatedPipeline.isPresent()
                 ? CompletableFuture.completedFuture(MetadataResponse.newBuilder()
                         .setPipeline(allocatedPipeline.get())
                         .build())
-                : requestPipeline(state, omittedZone);
-        group.loop.handleResult(
-                allocation,
-                response -> startAttempt(response.getPipeline(), !omittedZone.isEmpty(), state, filter),
-                error -> {
-                    allocation = null;
-                    reportFailure(error, true);
-                });
+                : requestPipelines(plan);
+        group.loop.handleResult(allocation, response -> startAttempts(plan, response.getPipeline()), error -> {
+            allocation = null;
+            reportFailure(error, true);
+        });
     }
 
-    private CompletableFuture<MetadataResponse> requestPipeline(ReservePlanner.State state, String omittedZone) {
-        AllocatePipeline.Builder request = AllocatePipeline.newBuilder()
-                .setLease(lease.lease())
-                .setOmittedZone(omittedZone)
-                .addAllSuspectStorageIds(state.suspectIds());
-        if (omittedZone.isEmpty()) {
+    private CompletableFuture<MetadataResponse> requestPipelines(ChunkAllocation plan) {
+        AllocatePipeline.Builder request =
+                plan.createRequest(queue.allowsOverlap()).setLease(lease.lease());
+        for (int index = 0; request.getOmittedZone().isEmpty() && index <= request.getLaterPipelineCount(); index++) {
             request.addAllPreferredStorageIds(preferredPipelines.takeMemberIds());
         }
-        if (state.isUrgent()) {
+        if (plan.state().isUrgent()) {
             request.addAllSilentStorageIds(group.suspects.getSuspectIds(Cause.CONNECTION));
-        }
-        for (ReservePlanner.Chunk chunk : state.chunks()) {
-            if (!chunk.isReserved() || chunk.isRegularReserve()) {
-                Pipeline.Builder pipeline = request.addOpenPipelinesBuilder();
-                chunk.placement()
-                        .memberIds()
-                        .forEach(storageId -> pipeline.addMembersBuilder().setStorageId(storageId));
-            }
         }
         listener.getPaceMeter().describeLoad(request, hasLoggedChunk, loop.getNanoTime());
         return group.metadata
                 .withToken(lease.session().getToken())
                 .callLeader(MetadataRequest.newBuilder().setAllocate(request));
+    }
+
+    /** A server of release 0.4.0 ignores {@code expected_bytes}, and may lack only the space for a chunk's growth. */
+    void recordBreak(WriterChunk chunk, Failure failure) {
+        omitsGrowth |= !chunk.isCreated() && failure.getCode() == ErrorCode.NO_SPACE;
     }
 
     /** Probes and discards attempts. {@link #logCreatedChunks} must follow. */
@@ -165,10 +157,18 @@ final class ChunkCreator {
         createdCount = decision.logCount();
     }
 
-    /** Logs the created chunks in one edit. Unless one {@code isNeeded}, that waits for the last allocation of a series. */
-    void logCreatedChunks(boolean isNeeded) {
-        if (createdCount > 0 && !isStopped && (isNeeded || allocation == null)) {
-            logChunks(createdCount);
+    /**
+     * Logs the created chunks in one edit. Unless one {@code isNeeded}, that waits briefly for the last allocation of a series,
+     * and if the stream {@code isSteady}, also for the other attempts.
+     */
+    void logCreatedChunks(boolean isNeeded, boolean isSteady) {
+        if (createdCount > 0 && !isStopped) {
+            boolean isSeriesComplete = allocation == null && (!isSteady || createdCount == attempts.size());
+            if (isNeeded
+                    || isSeriesComplete
+                    || waitClock.getAsLong() - attempts.get(0).startNanos >= MAX_SERIES_NANOS) {
+                logChunks(createdCount);
+            }
         }
         createdCount = 0;
     }
@@ -199,14 +199,14 @@ final class ChunkCreator {
         return new CreationQueue.Attempt(Stage.CREATING, ageNanos, hasSuspect);
     }
 
-    private void startAttempt(
-            Pipeline pipeline, boolean omitsZone, ReservePlanner.State state, Predicate<ChunkPlacement> filter) {
+    private void startAttempts(ChunkAllocation plan, Pipeline response) {
         allocation = null;
         if (isStopped) {
             return;
         }
-        ChunkPlacement placement = ChunkPlacement.fromPipeline(pipeline, omitsZone);
-        if (filter.test(placement)) {
+        List<ChunkAllocation.Target> targets = plan.selectTargets(response, loop.getNanoTime());
+        long chunkSizeBytes = lease.session().getChunkSizeBytes();
+        for (ChunkAllocation.Target target : targets) {
             CreateReplica replica = CreateReplica.newBuilder()
                     .setFileId(lease.lease().getFileId())
                     .setChunkIndex(nextChunkIndex + attempts.size())
@@ -214,13 +214,16 @@ final class ChunkCreator {
                     .setPacketVersion(lease.packetVersion())
                     .setAttempt(++lastAttemptNumber)
                     .setPipelineId(loop.getRandom().nextLong() | 1)
-                    .addAllMembers(pipeline.getMembersList())
-                    .setGrant(pipeline.getGrant())
-                    .setCapacityBytes(lease.session().getChunkSizeBytes())
+                    .addAllMembers(target.pipeline().getMembersList())
+                    .setGrant(target.pipeline().getGrant())
+                    .setExpectedBytes(chunkSizeBytes)
+                    .setCapacityBytes(
+                            omitsGrowth ? chunkSizeBytes : plan.planner().getMaxChunkBytes())
                     .build();
-            var chunk = new WriterChunk(group, replica, placement, listener);
-            attempts.add(new Attempt(chunk, waitClock.getAsLong(), state.suspectIds()));
-        } else {
+            var chunk = new WriterChunk(group, replica, target.placement(), listener);
+            attempts.add(new Attempt(chunk, waitClock.getAsLong(), plan.state().suspectIds()));
+        }
+        if (targets.isEmpty()) {
             queue.recordFailure(loop.getNanoTime(), true);
         }
         listener.advanceStream();
@@ -249,11 +252,13 @@ final class ChunkCreator {
 
     private void finishAttempts(long editStartNanos) {
         hasLoggedChunk = true;
+        omitsGrowth = false;
+        int chunkCount = loggingCount;
         for (; loggingCount > 0; loggingCount--) {
             nextChunkIndex++;
             listener.onChunkLogged(attempts.remove(0).chunk);
         }
-        listener.onEditLogged(loop.getNanoTime() - editStartNanos);
+        listener.onEditLogged(chunkCount, loop.getNanoTime() - editStartNanos);
         listener.advanceStream();
     }
 

@@ -186,7 +186,10 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
     }
 
     @Override
-    public void onEditLogged(long latencyNanos) {
+    public void onEditLogged(int chunkCount, long latencyNanos) {
+        if (needsReserves) {
+            chunks.announceChunks(chunkCount);
+        }
         planner.recordLeaderLatency(loop.getNanoTime(), latencyNanos);
     }
 
@@ -218,6 +221,7 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
         }
         LOG.debug("Stream of {} lost {}: {}", path, chunk, failure.getMessage());
         lastProblem = failure;
+        creator.recordBreak(chunk, failure);
         creator.queue.recordFailure(loop.getNanoTime(), false);
         planner.recordLoss(loop.getNanoTime());
         // A failed server breaks a chunk of most writers on this loop. Idle ones spread their seals over 1 ms each.
@@ -251,7 +255,7 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
         }
         needsReserves |= state.hasFlushed()
                 && (window.getFlushedLength() > previousFlushPoint || state.lastFlushPoint() == previousFlushPoint);
-        long hedgeDelayNanos = sender.sendPackets(state, hasSpareReserve(state), nowNanos) - nowNanos;
+        long hedgeDelayNanos = sender.sendPackets(state, hasSpareReserve(), mayGrowChunk(), nowNanos) - nowNanos;
         finishTrace(previousFlushPoint);
         buffer.completeFlushes(window.getFlushedLength());
         long wakeUpNanos = NEVER;
@@ -261,8 +265,13 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
             }
             creator.advanceAttempts(sender.needsChunk() || reserveResult != null, sender.getHealth());
             wakeUpNanos = Math.min(replenishChunks(state), planner.getResumeNanos(loop.getNanoTime()));
+            boolean isSteady = needsReserves && state.writtenOffset() <= sender.getLimitOffset();
             creator.logCreatedChunks(
-                    sender.needsChunk() || chunks.listReserves().isEmpty());
+                    sender.needsChunk()
+                            || (!isSteady
+                                    && !window.isEmpty()
+                                    && chunks.listReserves().isEmpty()),
+                    isSteady);
         } else if (!sealer.isBusy()) {
             closeFile();
             return;
@@ -311,16 +320,25 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
         planner.recordLoss(loop.getNanoTime());
     }
 
-    private boolean hasSpareReserve(WriteBuffer.State state) {
+    private boolean hasSpareReserve() {
         if (!group.metadata.isLeaderAbsent()) {
             outageStartNanos = NEVER;
             return true;
         }
         outageStartNanos = Math.min(outageStartNanos, loop.getNanoTime());
-        return planner.hasSpareReserve(
-                chunks.listReserves().size(),
-                state.writtenOffset() - sender.getLimitOffset(),
-                loop.getNanoTime() - outageStartNanos);
+        return planner.hasSpareReserve(chunks.listReserves().size(), loop.getNanoTime() - outageStartNanos);
+    }
+
+    /** The leader enforces quotas and the headroom by refusing chunks, so a stream that it has refused keeps to the chunk size. */
+    private boolean mayGrowChunk() {
+        return needsReserves
+                && planner.allowsGrowth(
+                        chunks.countRegularReserves(),
+                        group.metadata.isLeaderAbsent(),
+                        paceMeter.getBufferPriority() == WriteBudget.Priority.RECORDING,
+                        loop.getNanoTime())
+                && !paceMeter.lacksLiveSource()
+                && firstRefusalNanos == NEVER;
     }
 
     /** Starts the creation that the planner asks for, and returns when to ask it again. */
@@ -336,17 +354,8 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
         }
         ReservePlanner.State plannerState = describeState(state);
         ReservePlanner.Decision decision = planner.decideCreation(plannerState, loop.getNanoTime());
-        switch (decision.action()) {
-            case CREATE -> creator.createChunk(plannerState, "", chunk -> true);
-            case SEEK_ALTERNATIVE ->
-                creator.createChunk(
-                        plannerState, "", chunk -> planner.isImprovement(plannerState, chunk, loop.getNanoTime()));
-            case SEEK_STANDBY ->
-                creator.createChunk(
-                        plannerState,
-                        decision.omittedZone(),
-                        chunk -> planner.isStandby(plannerState, chunk, decision.omittedZone(), loop.getNanoTime()));
-            case NONE -> {}
+        if (decision.action() != ReservePlanner.Action.NONE) {
+            creator.createChunks(new ChunkAllocation(planner, plannerState, decision));
         }
         return decision.recheckNanos();
     }

@@ -44,9 +44,13 @@ final class CreationQueue {
     /** Raised by each attempt that times out, and halved by each edit. Every server may be slow, so it doubles the timeouts. */
     private int timeoutCount;
 
-    /** Returns whether an allocation may start. After a failure attempts do not overlap, until a packet is committed. */
+    /** After a failure attempts do not overlap, until a packet is committed. */
+    boolean allowsOverlap() {
+        return failureCount == 0;
+    }
+
     boolean canAllocate(int attemptCount, long nowNanos) {
-        return nowNanos >= retryNanos && attemptCount < (failureCount > 0 ? 1 : MAX_ATTEMPT_COUNT);
+        return nowNanos >= retryNanos && attemptCount < (allowsOverlap() ? MAX_ATTEMPT_COUNT : 1);
     }
 
     long getRetryNanos() {

@@ -1,6 +1,8 @@
 package io.leasefs.client.write;
 
 import com.google.common.collect.Lists;
+import io.leasefs.protocol.ReserveLimits;
+import io.leasefs.protocol.wire.CreateReplica;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -28,13 +30,42 @@ final class OpenChunks {
         return chunks.stream().filter(WriterChunk::isReserved).toList();
     }
 
-    /** Returns the reserves in the order of preference: the first {@code regularCount} regular ones, the standbys, and the rest. */
-    List<WriterChunk> rankReserves(int regularCount) {
+    int countRegularReserves() {
+        return (int) chunks.stream()
+                .filter(chunk -> chunk.isReserved() && !chunk.placement.isStandby())
+                .count();
+    }
+
+    /**
+     * Returns the reserves in the order of preference: the first {@code regularCount} regular ones, the standbys, and the rest.
+     *
+     * @param followsFault whether a zone may be failing. A regular reserve may then be about to fail too, so it precedes the
+     *     standbys only if its use does not end all of them.
+     */
+    List<WriterChunk> rankReserves(int regularCount, boolean followsFault) {
         var reserves = new ArrayList<WriterChunk>();
         var standbys = new ArrayList<WriterChunk>();
-        listReserves().forEach(chunk -> (chunk.placement.isStandby() ? standbys : reserves).add(chunk));
-        reserves.addAll(Math.min(regularCount, reserves.size()), standbys);
+        int coveredCount = 0;
+        for (WriterChunk chunk : listReserves()) {
+            (chunk.placement.isStandby() ? standbys : reserves).add(chunk);
+            coveredCount = chunk.placement.isStandby() || !followsFault ? reserves.size() : coveredCount;
+        }
+        reserves.addAll(Math.min(regularCount, coveredCount), standbys);
         return reserves;
+    }
+
+    /** Tells the heads of the earlier chunks about the last {@code newCount}, which a follower's chunk list may lack. */
+    void announceChunks(int newCount) {
+        for (int index = 0; index < chunks.size() - newCount; index++) {
+            List<CreateReplica> laterChunks = chunks.subList(index + 1, chunks.size()).stream()
+                    .filter(chunk -> !chunk.isRetired())
+                    .limit(ReserveLimits.MAX_LATER_CHUNKS)
+                    .map(chunk -> chunk.replica)
+                    .toList();
+            if (!chunks.get(index).isRetired() && !laterChunks.isEmpty()) {
+                chunks.get(index).announceChunks(laterChunks);
+            }
+        }
     }
 
     /** Returns the members of the regular chunks, newest first, so that neighbors in the list still share no failure domain. */

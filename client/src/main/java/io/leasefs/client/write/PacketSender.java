@@ -1,6 +1,7 @@
 package io.leasefs.client.write;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import io.leasefs.client.write.SuspectServers.Cause;
 import io.leasefs.protocol.Protocols;
@@ -33,7 +34,7 @@ final class PacketSender {
     /** A pipeline is allowed the time that its bytes take at 40 MB/s. */
     private static final long NANOS_PER_BYTE = 25;
 
-    /** A writer may have 42 reserves. Each probe is nine messages, and each skipped reserve is lost. */
+    /** Each probe is nine messages, and each skipped reserve is lost. */
     private static final int MAX_CANDIDATE_COUNT = 3;
 
     /** The least waits before a hedge takes a reserve that the feed needs for its own bytes during an outage of the leader. */
@@ -89,6 +90,9 @@ final class PacketSender {
 
     private boolean hasFlush;
     private boolean isHedgeOverdue;
+
+    /** Whether the last chunk that has ended was not full. */
+    private boolean followsFault;
 
     /** The chunk that committed the last flush point. */
     private @Nullable WriterChunk flushWinner;
@@ -163,6 +167,9 @@ final class PacketSender {
             long position = window.getAcknowledgedPosition();
             boolean hasLost = receiver.windowPosition < position && receiver.racePosition <= position;
             boolean isDrained = receiver.chunk.getSentPosition() == position && window.isChunkFull(receiver.chunk);
+            if (!hasActiveChunk && (isDrained || receiver.chunk.isRetired())) {
+                followsFault = receiver.chunk.isRetired();
+            }
             if (hasLost || (!hasActiveChunk && (isDrained || !isContiguous(receiver)))) {
                 receiver.chunk.retire();
             }
@@ -173,8 +180,12 @@ final class PacketSender {
         }
     }
 
-    /** Sends what each receiver has room for, starts a hedge if one is due, and returns when the next may be due. */
-    long sendPackets(WriteBuffer.State buffer, boolean hasSpareReserve, long nowNanos) {
+    /**
+     * Sends what each receiver has room for, starts a hedge if one is due, and returns when the next may be due.
+     *
+     * @param mayGrow whether the receivers take packets beyond the chunk size
+     */
+    long sendPackets(WriteBuffer.State buffer, boolean hasSpareReserve, boolean mayGrow, long nowNanos) {
         // A flush does not inherit the wait of the bytes before it, which members store at a lower priority.
         waitStartNanos =
                 !hasFlush && buffer.lastFlushPoint() > lastFlushPoint && !isBulkStream ? NEVER : waitStartNanos;
@@ -186,6 +197,9 @@ final class PacketSender {
             receivers.forEach(receiver -> receiver.chunk.avoidSplitFlush(buffer.lastFlushPoint(), flushBytes));
         }
         lastFlushPoint = buffer.lastFlushPoint();
+        if (mayGrow && receivers.stream().allMatch(this::isContiguous)) {
+            receivers.forEach(receiver -> receiver.chunk.raiseLimit(buffer.writtenOffset()));
+        }
         receivers.forEach(receiver -> sendToReceiver(receiver, nowNanos));
         retireSpentReceivers();
         if (receivers.isEmpty() && !window.isEmpty()) {
@@ -252,11 +266,15 @@ final class PacketSender {
     private void startBestReserve(long position, long nowNanos) {
         Set<Long> suspectIds = getSuspectIds();
         // Without a leader, a skipped standby cannot be replaced.
-        List<WriterChunk> reserves =
-                group.metadata.isLeaderAbsent() ? chunks.listReserves() : chunks.rankReserves(MAX_CANDIDATE_COUNT);
+        List<WriterChunk> reserves = group.metadata.isLeaderAbsent()
+                ? chunks.listReserves()
+                : chunks.rankReserves(MAX_CANDIDATE_COUNT, followsFault);
+        // A skipped standby may be the only one that outlasts a zone, so a slow disk is no reason to skip it.
+        Set<Long> silentIds = Sets.intersection(suspectIds, group.suspects.getSuspectIds(Cause.CONNECTION));
         reserves.stream()
                 .limit(MAX_CANDIDATE_COUNT + chunks.listStandbys().size())
-                .min(Comparator.comparing(chunk -> chunk.hasAnyMember(suspectIds)))
+                .min(Comparator.comparing(chunk ->
+                        chunk.hasAnyMember(followsFault && chunk.placement.isStandby() ? silentIds : suspectIds)))
                 .ifPresent(chunk -> startReceiver(chunk, position, nowNanos));
     }
 
@@ -382,7 +400,7 @@ final class PacketSender {
         if (nowNanos < dueNanos) {
             return dueNanos;
         }
-        Iterables.limit(chunks.rankReserves(MAX_CANDIDATE_COUNT), MAX_CANDIDATE_COUNT + standbyCount)
+        Iterables.limit(chunks.rankReserves(MAX_CANDIDATE_COUNT, true), MAX_CANDIDATE_COUNT + standbyCount)
                 .forEach(chunk -> chunk.probePipeline(getProbeTimeoutNanos(), minSendNanos, 0, nowNanos));
         return NEVER;
     }
@@ -398,7 +416,7 @@ final class PacketSender {
             long minSendNanos, long maxFlushNanos, boolean mayLackZone, long nowNanos) {
         Set<Long> suspectIds = getSuspectIds();
         var candidates = new ArrayList<WriterChunk>();
-        for (WriterChunk chunk : chunks.rankReserves(MAX_CANDIDATE_COUNT)) {
+        for (WriterChunk chunk : chunks.rankReserves(MAX_CANDIDATE_COUNT, true)) {
             if (candidates.size() < MAX_CANDIDATE_COUNT) {
                 chunk.probePipeline(getProbeTimeoutNanos(), minSendNanos, 0, nowNanos);
                 if (!chunk.hasAnyMember(suspectIds) && nowNanos < chunk.probe.getDeadlineNanos()) {

@@ -1,6 +1,9 @@
 package io.leasefs.client.write;
 
+import com.google.common.primitives.Ints;
+import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.ReserveLimits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -8,10 +11,24 @@ import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 
-/** Decides whether a writer creates another chunk. It performs no I/O and reads no clock. */
+/**
+ * Decides whether a writer creates more chunks, and whether its active chunk outgrows the chunk size. A recording leaves a full chunk
+ * only while it can replace its reserves, so a few reserves outlast an outage of the leader at any rate. It performs no I/O and reads no clock.
+ */
 public final class ReservePlanner {
     static final int MIN_RESERVE_COUNT = 2;
     private static final int MAX_RESERVE_COUNT = 32;
+
+    /** Two chunks of this many times 64 MiB take 100 Mbit/s for 171 s. */
+    private static final int MAX_GROWTH_FACTOR = 16;
+
+    /** A caller that is not known to be a feed may briefly use its reserves faster than a prompt leader replaces them. */
+    private static final long MAX_SHORTAGE_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** New regular reserves need new standbys behind them, so they come in series of 2 to 4 that last for about this time. */
+    private static final long SERIES_NANOS = Duration.ofMinutes(4).toNanos();
+
+    private static final int MAX_SERIES_LENGTH = 4;
 
     /** The time for which a feed must continue without a leader. */
     private static final long OUTAGE_NANOS = Duration.ofMinutes(2).toNanos();
@@ -44,7 +61,7 @@ public final class ReservePlanner {
 
     public enum Action {
         NONE,
-        /** Creates a chunk on any pipeline. */
+        /** Creates chunks on any pipelines. */
         CREATE,
         /** Requests a pipeline, and creates a chunk only if {@link #isImprovement} accepts it. */
         SEEK_ALTERNATIVE,
@@ -57,10 +74,13 @@ public final class ReservePlanner {
      *
      * @param recheckNanos when the decision may change although the state has not, or {@code Long.MAX_VALUE}
      * @param omittedZone empty, except for {@link Action#SEEK_STANDBY}
+     * @param regularCount the regular chunks to request at once
+     * @param needsStandbys whether the same request asks for the standbys behind them
      */
-    public record Decision(Action action, long recheckNanos, String omittedZone) {
+    public record Decision(
+            Action action, long recheckNanos, String omittedZone, int regularCount, boolean needsStandbys) {
         Decision(Action action, long recheckNanos) {
-            this(action, recheckNanos, "");
+            this(action, recheckNanos, "", 1, false);
         }
     }
 
@@ -68,6 +88,10 @@ public final class ReservePlanner {
     public record Chunk(ChunkPlacement placement, boolean isReserved) {
         boolean isRegularReserve() {
             return isReserved && !placement.isStandby();
+        }
+
+        boolean isReservedStandby() {
+            return isReserved && placement.isStandby();
         }
     }
 
@@ -90,6 +114,7 @@ public final class ReservePlanner {
             boolean isUrgent) {}
 
     private final long chunkSizeBytes;
+    private final long maxChunkBytes;
     private final RandomGenerator random;
 
     /** The zones whose standby was refused. They are requested again from {@link #standbyRetryNanos}. */
@@ -102,13 +127,27 @@ public final class ReservePlanner {
     private long replacementNanos = Long.MIN_VALUE;
     private long alternativeNanos = Long.MAX_VALUE;
     private long standbyRetryNanos = Long.MIN_VALUE;
+    private long shortageStartNanos = Long.MAX_VALUE;
     private long resumeNanos = Long.MIN_VALUE;
     private long leaderBusyEndNanos = Long.MIN_VALUE;
     private int standbyRetryFactor = STANDBY_RETRY_FACTOR;
 
     public ReservePlanner(long chunkSizeBytes, RandomGenerator random) {
         this.chunkSizeBytes = chunkSizeBytes;
+        this.maxChunkBytes =
+                Math.max(chunkSizeBytes, Math.min(Packets.MAX_CHUNK_BYTES, MAX_GROWTH_FACTOR * chunkSizeBytes));
         this.random = random;
+    }
+
+    long getMaxChunkBytes() {
+        return maxChunkBytes;
+    }
+
+    /** Returns whether a recording continues in its active chunk beyond the chunk size, because it could not replace the next one in time. */
+    public boolean allowsGrowth(int regularReserveCount, boolean isLeaderAbsent, boolean isFeed, long nowNanos) {
+        boolean lacksReserves = regularReserveCount < MIN_RESERVE_COUNT;
+        shortageStartNanos = lacksReserves ? Math.min(shortageStartNanos, nowNanos) : Long.MAX_VALUE;
+        return isLeaderAbsent || (lacksReserves && (isFeed || nowNanos - shortageStartNanos >= MAX_SHORTAGE_NANOS));
     }
 
     /** Records the last acknowledged flush point. The bytes before the first one have no known duration, and do not count. */
@@ -170,23 +209,22 @@ public final class ReservePlanner {
         }
         int reserveCount =
                 (int) state.chunks.stream().filter(Chunk::isRegularReserve).count();
-        long roomBytes = reserveCount * chunkSizeBytes - state.uncoveredBytes;
+        int activeCount = state.chunks.stream().allMatch(Chunk::isReserved) ? 1 : 0;
+        int expectedCount = countChunks(estimateBytes(OUTAGE_NANOS), maxChunkBytes);
         if (nowNanos < leaderBusyEndNanos
-                && roomBytes > Math.max(chunkSizeBytes / 2, estimateCapacityBytes(MIN_REMAINING_OUTAGE_NANOS))
+                && reserveCount + 1 - activeCount >= Math.max(1, expectedCount)
+                && reserveCount * chunkSizeBytes >= state.uncoveredBytes
                 && state.isRecording
                 && !state.isUrgent
                 && !state.awaitsReserves) {
             return new Decision(Action.NONE, leaderBusyEndNanos);
         }
-        int requiredCount = countChunks(state.uncoveredBytes);
+        int requiredCount = countChunks(state.uncoveredBytes, chunkSizeBytes);
+        // The spare chunks are for hedges, some of which cost reserves just before the leader fails.
+        int fullCount = MIN_RESERVE_COUNT + (expectedCount > 1 ? expectedCount : 0);
         long recheckNanos = Long.MAX_VALUE;
         if (state.isRecording) {
-            // The spare chunks are for hedges, some of which cost reserves just before the leader fails.
-            int expectedCount = countChunks(estimateCapacityBytes(OUTAGE_NANOS) + Math.min(0, state.uncoveredBytes));
-            int fullCount = MIN_RESERVE_COUNT + (expectedCount > 1 ? expectedCount * 5 / 4 : 0);
             boolean isPostponed = nowNanos < replacementNanos && !state.awaitsReserves;
-
-            int activeCount = state.chunks.stream().allMatch(Chunk::isReserved) ? 1 : 0;
             int targetCount = isPostponed ? Math.max(expectedCount, fullCount - fullCount / 2) : fullCount;
             requiredCount = Math.max(requiredCount, targetCount + activeCount);
             recheckNanos = isPostponed ? replacementNanos : recheckNanos;
@@ -195,7 +233,7 @@ public final class ReservePlanner {
             return new Decision(Action.NONE, Long.MAX_VALUE);
         }
         if (reserveCount < requiredCount || (state.isUrgent && reserveCount == 0)) {
-            return new Decision(Action.CREATE, recheckNanos);
+            return decideSeries(state, Math.max(requiredCount, fullCount + activeCount) - reserveCount, recheckNanos);
         }
         boolean lacksTarget = (state.isRecording || state.isUrgent) && !hasReserveWithoutSuspect(state);
         if (state.isUrgent && lacksTarget) {
@@ -205,14 +243,15 @@ public final class ReservePlanner {
             refusedZones.clear();
             standbyRetryFactor = Math.min(MAX_STANDBY_RETRY_FACTOR, 2 * standbyRetryFactor);
         }
-        List<String> commonZones = listCommonZones(state);
+        List<String> commonZones = state.isRecording ? listCommonZones(state.chunks) : List.of();
         if (!commonZones.isEmpty()) {
             List<String> zones = commonZones.stream()
                     .filter(zone -> !refusedZones.contains(zone))
                     .toList();
             long dueNanos = zones.isEmpty() ? Math.max(standbyRetryNanos, replacementNanos) : replacementNanos;
             if (nowNanos >= dueNanos && !state.isUrgent) {
-                return new Decision(Action.SEEK_STANDBY, recheckNanos, zones.get(random.nextInt(zones.size())));
+                return new Decision(
+                        Action.SEEK_STANDBY, recheckNanos, zones.get(random.nextInt(zones.size())), 1, false);
             }
             recheckNanos = nowNanos < dueNanos ? Math.min(recheckNanos, dueNanos) : recheckNanos;
         }
@@ -226,6 +265,21 @@ public final class ReservePlanner {
         return nowNanos >= alternativeNanos
                 ? new Decision(Action.SEEK_ALTERNATIVE, recheckNanos)
                 : new Decision(Action.NONE, Math.min(recheckNanos, alternativeNanos));
+    }
+
+    /** Packets that wait get one chunk, so that no other creation delays it. */
+    private Decision decideSeries(State state, int missingCount, long recheckNanos) {
+        int maxRegularCount = 1 + ReserveLimits.MAX_LATER_PIPELINES;
+        if (!state.isRecording
+                || state.isUrgent
+                || state.openChunkCount + maxRegularCount + Protocols.REPLICA_COUNT > Protocols.MAX_OPEN_CHUNKS) {
+            return new Decision(Action.CREATE, recheckNanos);
+        }
+        int minCount = state.chunks.stream().anyMatch(Chunk::isReservedStandby)
+                ? Ints.constrainToRange(countChunks(estimateBytes(SERIES_NANOS), chunkSizeBytes), 2, MAX_SERIES_LENGTH)
+                : 1;
+        return new Decision(
+                Action.CREATE, recheckNanos, "", Ints.constrainToRange(missingCount, minCount, maxRegularCount), true);
     }
 
     /**
@@ -244,9 +298,7 @@ public final class ReservePlanner {
 
     /** Returns whether {@code candidate} would outlast {@code omittedZone}. A refusal delays the next request for that zone. */
     public boolean isStandby(State state, ChunkPlacement candidate, String omittedZone, long nowNanos) {
-        boolean isStandby = !candidate.zones().contains(omittedZone)
-                && !candidate.isInOneDomain()
-                && Collections.disjoint(candidate.memberIds(), state.suspectIds);
+        boolean isStandby = outlastsZone(candidate, omittedZone, state.suspectIds);
         if (!isStandby) {
             refusedZones.add(omittedZone);
             standbyRetryNanos = nowNanos
@@ -257,14 +309,23 @@ public final class ReservePlanner {
         return isStandby;
     }
 
-    /** Returns whether a hedge may spend a reserve, so that the others still last for the rest of an outage of the leader. */
-    boolean hasSpareReserve(int reserveCount, long uncoveredBytes, long elapsedOutageNanos) {
-        long remainingNanos = Math.max(MIN_REMAINING_OUTAGE_NANOS, OUTAGE_NANOS - elapsedOutageNanos);
-        return reserveCount > countChunks(estimateCapacityBytes(remainingNanos) + uncoveredBytes);
+    static boolean outlastsZone(ChunkPlacement candidate, String zone, Set<Long> suspectIds) {
+        return !candidate.zones().contains(zone)
+                && !candidate.isInOneDomain()
+                && Collections.disjoint(candidate.memberIds(), suspectIds);
     }
 
-    /** Returns the chunk capacity that the feed uses in a time. A fifth of it may stay empty, so that no flush is split. */
-    private long estimateCapacityBytes(long durationNanos) {
+    /**
+     * Returns whether a hedge may spend a reserve, so that the others still last for the rest of an outage of the leader. The last
+     * one is never spare, because the rate may rise.
+     */
+    boolean hasSpareReserve(int reserveCount, long elapsedOutageNanos) {
+        long remainingNanos = Math.max(MIN_REMAINING_OUTAGE_NANOS, OUTAGE_NANOS - elapsedOutageNanos);
+        return reserveCount > Math.max(1, countChunks(estimateBytes(remainingNanos), maxChunkBytes));
+    }
+
+    /** Returns the bytes that the feed writes in a time, and a quarter more. */
+    private long estimateBytes(long durationNanos) {
         return sampleNanos < MIN_SAMPLE_NANOS ? 0 : (long) (sampleBytes / sampleNanos * (durationNanos * 1.25));
     }
 
@@ -293,16 +354,23 @@ public final class ReservePlanner {
     }
 
     /**
-     * Returns the zones whose failure would leave a recording without a reserve. The next regular reserve and the standbys
-     * before it do not count, because the next chunk switch ends them.
+     * Returns the zones whose failure could leave a recording without a reserve. The next regular reserve does not count, because
+     * the next chunk switch ends it. Neither do the standbys before the last regular one: the servers of a zone fail one by one,
+     * and the writer may have moved on to that reserve before it fails too.
      */
-    private static List<String> listCommonZones(State state) {
-        List<Chunk> laterChunks = state.chunks.stream()
-                .dropWhile(chunk -> !chunk.isRegularReserve())
-                .skip(1)
-                .filter(Chunk::isReserved)
-                .toList();
-        if (!state.isRecording || laterChunks.isEmpty()) {
+    static List<String> listCommonZones(List<Chunk> chunks) {
+        var laterChunks = new ArrayList<Chunk>();
+        boolean isAfterNextReserve = false;
+        for (Chunk chunk : chunks) {
+            if (chunk.isRegularReserve()) {
+                laterChunks.removeIf(Chunk::isReservedStandby);
+            }
+            if (chunk.isReserved && isAfterNextReserve) {
+                laterChunks.add(chunk);
+            }
+            isAfterNextReserve |= chunk.isRegularReserve();
+        }
+        if (laterChunks.isEmpty()) {
             return List.of();
         }
         var zones = new ArrayList<>(laterChunks.get(0).placement.zones());
@@ -310,7 +378,7 @@ public final class ReservePlanner {
         return zones;
     }
 
-    private int countChunks(long byteCount) {
-        return byteCount <= 0 ? 0 : (int) Math.min(MAX_RESERVE_COUNT, (byteCount - 1) / chunkSizeBytes + 1);
+    private static int countChunks(long byteCount, long chunkBytes) {
+        return byteCount <= 0 ? 0 : (int) Math.min(MAX_RESERVE_COUNT, (byteCount - 1) / chunkBytes + 1);
     }
 }

@@ -35,8 +35,8 @@ final class WriterChunk implements WriteStream.Listener {
         /** Delivers a logged chunk, which is retired if its pipeline broke meanwhile. */
         void onChunkLogged(WriterChunk chunk);
 
-        /** Follows {@link #onChunkLogged} with the time that the leader took for that edit. */
-        void onEditLogged(long latencyNanos);
+        /** Follows {@link #onChunkLogged} with the number of chunks in that edit, and the time that the leader took for it. */
+        void onEditLogged(int chunkCount, long latencyNanos);
 
         void onAttemptFailed(LeaseFsException cause);
 
@@ -63,6 +63,7 @@ final class WriterChunk implements WriteStream.Listener {
     private boolean isRetired;
     private boolean hasDeferredPackets;
     private long limitOffset;
+    private long maxLimitOffset;
     private long sentPosition;
     private long sentOffset;
     private long receiveStartNanos;
@@ -99,7 +100,18 @@ final class WriterChunk implements WriteStream.Listener {
     void startReceiving(long position, long offset, long loopNanos) {
         receiveStartNanos = loopNanos;
         sentPosition = position;
-        limitOffset = offset + replica.getCapacityBytes();
+        limitOffset = offset + replica.getExpectedBytes();
+        maxLimitOffset = offset + replica.getCapacityBytes();
+    }
+
+    /** Makes room beyond the chunk size for the bytes up to {@code endOffset}, as far as the replicas accept them. */
+    void raiseLimit(long endOffset) {
+        limitOffset = Math.max(limitOffset, Math.min(endOffset, maxLimitOffset));
+    }
+
+    /** Tells this chunk's followers, through its head, where the writer may continue. */
+    void announceChunks(List<CreateReplica> laterChunks) {
+        stream.announceChunks(laterChunks);
     }
 
     long getReceiveStartNanos() {
@@ -144,7 +156,7 @@ final class WriterChunk implements WriteStream.Listener {
      * chunks waits for their syncs one after the other. At most a quarter of the chunk stays unused.
      */
     void avoidSplitFlush(long flushPoint, long flushBytes) {
-        if (flushPoint + flushBytes > limitOffset && flushBytes <= replica.getCapacityBytes() / 4) {
+        if (flushPoint + flushBytes > limitOffset && flushBytes <= replica.getExpectedBytes() / 4) {
             limitOffset = Math.min(limitOffset, flushPoint);
         }
     }
@@ -154,6 +166,7 @@ final class WriterChunk implements WriteStream.Listener {
         sentOffset = endOffset;
         if (++packetCount == Packets.MAX_CHUNK_PACKET_COUNT - 1) {
             limitOffset = endOffset;
+            maxLimitOffset = endOffset;
         }
     }
 

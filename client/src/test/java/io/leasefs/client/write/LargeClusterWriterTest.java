@@ -221,7 +221,7 @@ class LargeClusterWriterTest extends SimulatedClientFixture {
         assertThat(cluster.getFile("/next").getOpenChunks())
                 .map(cluster::getMembers)
                 .isEqualTo(expectedPipelines);
-        assertThat(allocations).hasSize(ReservePlanner.MIN_RESERVE_COUNT);
+        assertThat(allocations).hasSize(1);
         assertContent("/next", 1000);
     }
 

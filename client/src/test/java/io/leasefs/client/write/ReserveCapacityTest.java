@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.client.read.AsyncReader;
 import io.leasefs.client.simulation.SimulatedClientFixture;
-import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.servers.ClusterOptions;
 import java.io.IOException;
@@ -43,7 +42,6 @@ class ReserveCapacityTest extends SimulatedClientFixture {
     }
 
     @Test
-    @ExpectedFailure("a file that is opened ahead has only the minimum of reserves, whatever the rate of its feed")
     void fileThatWasOpenedAheadOutlastsOutage() throws IOException {
         AsyncWriter writer = startRecording(writerClient, PATH);
         recordFeed(writer, FLUSH_BYTES, 30);
@@ -59,7 +57,6 @@ class ReserveCapacityTest extends SimulatedClientFixture {
     }
 
     @Test
-    @ExpectedFailure("reserves cover only the mean rate of the last 20 s")
     void feedWhoseRateRisesOutlastsOutage() throws IOException {
         AsyncWriter writer = startRecording(writerClient, PATH);
         recordFeed(writer, FLUSH_BYTES / 10, 30);
@@ -70,7 +67,6 @@ class ReserveCapacityTest extends SimulatedClientFixture {
     }
 
     @Test
-    @ExpectedFailure("a follower does not learn of the reserves that were logged after its last chunk list")
     void followerOutlastsOutageThatFollowsLoggingOfReserves() throws IOException {
         AsyncWriter writer = startRecording(writerClient, PATH);
         cluster.runFor(Duration.ofMillis(800));

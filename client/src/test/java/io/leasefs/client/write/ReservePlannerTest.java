@@ -62,13 +62,13 @@ class ReservePlannerTest {
     @CsvSource(delimiter = '|', textBlock = """
         # bytes per second | room in the active chunk | losses | reserves
         37500              | 0                        | 0      | 2
-        1000000            | 0                        | 0      | 5
-        1000000            | 60000000                 | 0      | 4
-        12500000           | 0                        | 0      | 39
-        900000000          | 0                        | 0      | 42
+        1000000            | 0                        | 0      | 2
+        1000000            | 60000000                 | 0      | 2
+        12500000           | 0                        | 0      | 4
+        900000000          | 0                        | 0      | 34
         37500              | 0                        | 2      | 1
-        12500000           | 0                        | 1      | 30
-        12500000           | 0                        | 20     | 30
+        12500000           | 0                        | 1      | 2
+        12500000           | 0                        | 20     | 2
         """)
     void sizesReserve(long bytesPerSecond, long roomBytes, int lossCount, int expectedCount) {
         long nowNanos = SECONDS.toNanos(1);
@@ -143,6 +143,7 @@ class ReservePlannerTest {
         one zone left             | *123abc 456abc 123abc ~235bc ~134ac               | SEEK_STANDBY | c
         each zone omitted         | *123abc 456abc 123abc ~235bc ~134ac ~124ab        | NONE         | ''
         next switch ends standbys | *123abc ~235bc ~134ac ~124ab 456abc 123abc        | SEEK_STANDBY | abc
+        last reserve is uncovered | *123abc 456abc 123abc ~235bc ~134ac ~124ab 456abc | SEEK_STANDBY | abc
         standby is no reserve     | *123abc 456abc ~235bc ~134ac ~124ab               | CREATE       | ''
         many zones                | *123abc 456def 123abc 456def                      | NONE         | ''
         """)
@@ -201,7 +202,8 @@ class ReservePlannerTest {
         prompt leader      | 20         | -60000000 | false  | CREATE
         busy leader        | 500        | -60000000 | false  | NONE
         packets wait       | 500        | -60000000 | true   | CREATE
-        chunk is half full | 500        | -30000000 | false  | CREATE
+        chunk has grown    | 500        | 0         | false  | NONE
+        chunk is too small | 500        | 1         | false  | CREATE
         """)
     void postponesReservesAfterSlowEdit(
             String name, long latencyMillis, long uncoveredBytes, boolean isUrgent, Action expectedAction) {
@@ -210,6 +212,43 @@ class ReservePlannerTest {
 
         assertThat(planner.decideCreation(state, 0).action()).isEqualTo(expectedAction);
         assertThat(planner.decideCreation(state, SECONDS.toNanos(8)).action()).isEqualTo(Action.CREATE);
+    }
+
+    @Test
+    void postponesNoReserveThatFastFeedNeedsForOutage() {
+        planner.recordFlush(0, 0);
+        planner.recordFlush(SECONDS.toNanos(1), 12_500_000);
+        planner.recordLeaderLatency(SECONDS.toNanos(1), SECONDS.toNanos(1));
+
+        assertThat(planner.decideCreation(createState("*123", -60_000_000, true, false), SECONDS.toNanos(1))
+                        .action())
+                .isEqualTo(Action.CREATE);
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', textBlock = """
+        # case          | chunks                             | bytes per second | urgent | regular chunks | standbys
+        new recording   | *123abc                            | 1000000          | false  | 2              | true
+        packets wait    | *123abc                            | 1000000          | true   | 1              | false
+        no zones        | *123 456                           | 1000000          | false  | 1              | true
+        slow feed       | *123abc 456abc ~235bc ~134ac ~124ab | 37500           | false  | 2              | true
+        fast feed       | *123abc 456abc ~235bc ~134ac ~124ab | 1000000         | false  | 4              | true
+        """)
+    void requestsSeriesOfChunks(
+            String name,
+            String chunks,
+            long bytesPerSecond,
+            boolean isUrgent,
+            int expectedCount,
+            boolean expectsStandbys) {
+        planner.recordFlush(0, 0);
+        planner.recordFlush(SECONDS.toNanos(1), bytesPerSecond);
+
+        ReservePlanner.Decision decision =
+                planner.decideCreation(createState(chunks, -1, true, isUrgent), SECONDS.toNanos(1));
+
+        assertThat(decision.regularCount()).isEqualTo(expectedCount);
+        assertThat(decision.needsStandbys()).isEqualTo(expectsStandbys);
     }
 
     @Test

@@ -312,6 +312,8 @@ public final class AccessFilter {
     private void signPipeline(Pipeline.Builder pipeline, FileLease lease, LogPosition position) {
         pipeline.setGrant(
                 grantSigner.signCreateGrant(lease.getFileId(), lease.getEpoch(), pipeline.getMembersList(), position));
+        pipeline.getLaterPipelinesBuilderList().forEach(other -> signPipeline(other, lease, position));
+        pipeline.getStandbyPipelinesBuilderList().forEach(other -> signPipeline(other, lease, position));
     }
 
     /** Copies only the leader's address and the capacities, because other fields may name any file. */

@@ -1,6 +1,8 @@
 package io.leasefs.metadata.rpc;
 
 import io.leasefs.metadata.log.Responses;
+import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.ReserveLimits;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.AllocatePipeline;
 import io.leasefs.protocol.wire.MetadataResponse;
@@ -14,21 +16,21 @@ import java.util.stream.Stream;
 /**
  * Serves the allocations of one term, those first whose writers have the fewest chunks.
  *
- * <p>A roll-over or the loss of a zone makes every feed ask for about seven chunks, each of which then costs the loop an
- * edit and three reports. A step serves a few allocations and queues the next step behind that work. So the burst takes
+ * <p>A roll-over or the loss of a zone makes every feed ask for about six chunks, each of which then costs the loop
+ * three reports. A step serves the allocations of a few pipelines and queues the next step behind that work. So the burst takes
  * all of the loop's spare time, and no other task waits for more than one step.
  */
 final class AllocationQueue {
     private static final int MAX_ALLOCATIONS_PER_STEP = 32;
 
-    /** While edits queue, writers that have a chunk get at most this many allocations per {@link #BACKLOG_PAUSE_NANOS}. */
+    /** While edits queue, writers that have a chunk get about this many pipelines per {@link #BACKLOG_PAUSE_NANOS}. */
     private static final int MAX_RESERVES_PER_BACKLOG_STEP = 4;
 
     private static final long BACKLOG_PAUSE_NANOS = 1_000_000;
     private static final int URGENT_LEVEL = 0;
     private static final int STANDBY_LEVEL = 4;
 
-    private record Allocation(Runnable handler, Consumer<MetadataResponse> callback) {}
+    private record Allocation(int pipelineCount, Runnable handler, Consumer<MetadataResponse> callback) {}
 
     private final EventLoop loop;
     private final BooleanSupplier hasEditBacklog;
@@ -44,7 +46,10 @@ final class AllocationQueue {
 
     /** Runs {@code handler} later, or passes {@code NOT_LEADER} to {@code callback} if the term ends first. */
     void addAllocation(AllocatePipeline request, Runnable handler, Consumer<MetadataResponse> callback) {
-        levels.get(getLevel(request)).add(new Allocation(handler, callback));
+        int pipelineCount = 1
+                + Math.clamp(request.getLaterPipelineCount(), 0, ReserveLimits.MAX_LATER_PIPELINES)
+                + (request.getNeedsStandbys() ? Protocols.REPLICA_COUNT : 0);
+        levels.get(getLevel(request)).add(new Allocation(pipelineCount, handler, callback));
         if (!isStepScheduled) {
             isStepScheduled = true;
             loop.execute(this::runStep);
@@ -76,10 +81,11 @@ final class AllocationQueue {
         for (int level = URGENT_LEVEL; level <= STANDBY_LEVEL; level++) {
             int maxCount =
                     isBacklogged && level != URGENT_LEVEL ? MAX_RESERVES_PER_BACKLOG_STEP : MAX_ALLOCATIONS_PER_STEP;
-            for (Queue<Allocation> queue = levels.get(level);
-                    servedCount < maxCount && !queue.isEmpty();
-                    servedCount++) {
-                queue.remove().handler().run();
+            Queue<Allocation> queue = levels.get(level);
+            while (servedCount < maxCount && !queue.isEmpty()) {
+                Allocation allocation = queue.remove();
+                servedCount += allocation.pipelineCount();
+                allocation.handler().run();
             }
         }
         if (levels.stream().allMatch(Queue::isEmpty)) {

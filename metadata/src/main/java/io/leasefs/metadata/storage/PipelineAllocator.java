@@ -1,10 +1,11 @@
 package io.leasefs.metadata.storage;
 
-import io.leasefs.metadata.placement.ReplicaPlacer;
+import com.google.common.collect.Iterables;
 import io.leasefs.metadata.placement.Topology;
 import io.leasefs.metadata.report.ServerDirectory;
 import io.leasefs.metadata.report.ServerState;
 import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.ReserveLimits;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.AllocatePipeline;
 import io.leasefs.protocol.wire.ErrorCode;
@@ -35,12 +36,44 @@ final class PipelineAllocator {
                     Protocols.MAX_OPEN_CHUNKS,
                     MAX_SUSPECT_COUNT);
         }
-        ReplicaPlacer<ServerState> placer = directory.getPlacer();
-        if (!placer.canPlacePipeline()) {
+        if (Integer.compareUnsigned(request.getLaterPipelineCount(), ReserveLimits.MAX_LATER_PIPELINES) > 0) {
+            throw LeaseFsException.create(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "later_pipeline_count is %s, and the limit is %d",
+                    Integer.toUnsignedString(request.getLaterPipelineCount()),
+                    ReserveLimits.MAX_LATER_PIPELINES);
+        }
+        if (!directory.getPlacer().canPlacePipeline()) {
             throw createShortageError();
         }
+        Pipeline lastPipeline = placePipeline(request, wallClockMillis, random);
+        Pipeline.Builder result = lastPipeline.toBuilder();
+        AllocatePipeline.Builder nextRequest = request.toBuilder().addOpenPipelines(lastPipeline);
+        for (int index = 1; index <= request.getLaterPipelineCount(); index++) {
+            nextRequest
+                    .clearPreferredStorageIds()
+                    .addAllPreferredStorageIds(
+                            Iterables.skip(request.getPreferredStorageIdsList(), index * Protocols.REPLICA_COUNT));
+            lastPipeline = placePipeline(nextRequest.build(), wallClockMillis, random);
+            result.addLaterPipelines(lastPipeline);
+            nextRequest.addOpenPipelines(lastPipeline);
+        }
+        if (request.getNeedsStandbys() && lastPipeline.getZonesCount() == Protocols.REPLICA_COUNT) {
+            nextRequest.clearPreferredStorageIds();
+            for (String zone : lastPipeline.getZonesList()) {
+                if (result.getStandbyPipelinesList().stream()
+                        .allMatch(standby -> standby.getZonesList().contains(zone))) {
+                    result.addStandbyPipelines(
+                            placePipeline(nextRequest.setOmittedZone(zone).build(), wallClockMillis, random));
+                }
+            }
+        }
+        return result.build();
+    }
+
+    private Pipeline placePipeline(AllocatePipeline request, long wallClockMillis, RandomGenerator random) {
         Pipeline.Builder pipeline = Pipeline.newBuilder();
-        List<ServerState> members = placer.placePipeline(request, wallClockMillis, random);
+        List<ServerState> members = directory.getPlacer().placePipeline(request, wallClockMillis, random);
         Topology topology = directory.getTopology();
         pipeline.setIsInOneDomain(topology.isInOneZone(members));
         if (topology.canOmitZone()) {

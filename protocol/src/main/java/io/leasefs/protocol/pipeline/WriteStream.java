@@ -2,6 +2,7 @@ package io.leasefs.protocol.pipeline;
 
 import static java.util.Objects.requireNonNull;
 
+import io.leasefs.protocol.wire.CreateReplica;
 import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.MemberStatus;
@@ -87,6 +88,16 @@ public final class WriteStream extends PipelineStream {
                             .build(),
                     Unpooled.EMPTY_BUFFER);
         }
+    }
+
+    /** Sends {@code PipelineRequest.later_chunks}, ahead of any packets that wait for the window. */
+    public void announceChunks(List<CreateReplica> laterChunks) {
+        connection.send(
+                PipelineRequest.newBuilder()
+                        .setStreamId(streamId)
+                        .addAllLaterChunks(laterChunks)
+                        .build(),
+                Unpooled.EMPTY_BUFFER);
     }
 
     /** Returns the appended bytes that wait for the window or the connection. A probe passes them. */

@@ -104,7 +104,10 @@ final class ExtremeRequestTest {
                         .getRealOneofs()
                         .forEach(oneof -> fillField(child, choose(oneof.getFields())));
                 for (FieldDescriptor childField : child.getDescriptorForType().getFields()) {
-                    if (childField.getRealContainingOneof() == null && random.nextInt(4) > 0) {
+                    // A message that contains its own type is nested once.
+                    boolean isRecursive = childField.getJavaType() == FieldDescriptor.JavaType.MESSAGE
+                            && childField.getMessageType().equals(field.getContainingType());
+                    if (!isRecursive && childField.getRealContainingOneof() == null && random.nextInt(4) > 0) {
                         fillField(child, childField);
                     }
                 }
