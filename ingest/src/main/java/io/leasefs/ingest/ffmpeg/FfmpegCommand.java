@@ -75,8 +75,8 @@ final class FfmpegCommand {
     }
 
     private static String formatVideoFilters(FeedSource source, RemuxOptions options) {
-        // This logs every frame, and drops those before the first key frame.
-        var filters = new StringBuilder("noise=amount=0:drop='not(st(0,ld(0)+key))'");
+        // This logs every frame and the size of each key frame, and drops the frames before the first of those.
+        var filters = new StringBuilder("noise=amount=0:drop='if(key,print(size,40));not(st(0,ld(0)+key))'");
         if (options.fillsTimestamps()) {
             // RTSP gives a connection's first frame no presentation time, which the muxer derives only without
             // B-frames.

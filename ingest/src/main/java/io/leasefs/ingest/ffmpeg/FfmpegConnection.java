@@ -6,7 +6,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.leasefs.ingest.camera.CameraConnection;
 import io.leasefs.ingest.camera.RemuxOptions;
-import io.leasefs.media.matroska.MatroskaParameterSetMonitor;
+import io.leasefs.media.matroska.MatroskaParameterSetFilter;
 import io.leasefs.protocol.FeedSource;
 import io.leasefs.protocol.wire.IngestContainer;
 import io.leasefs.protocol.wire.IngestState;
@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +35,9 @@ final class FfmpegConnection implements CameraConnection {
     /** In write mode. Guarded by this object. */
     private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
 
-    private final KeyFrameFilter filter = new KeyFrameFilter();
-    private final @Nullable MatroskaParameterSetMonitor matroskaMonitor;
+    private final KeyFrameSizes keyFrameSizes = new KeyFrameSizes();
+    private final KeyFrameFilter filter = new KeyFrameFilter(keyFrameSizes);
+    private final MatroskaParameterSetFilter matroskaFilter = new MatroskaParameterSetFilter();
     private boolean isAborted;
     private volatile @Nullable Defect loggedDefect;
     private volatile @Nullable Tracks tracks;
@@ -48,7 +50,6 @@ final class FfmpegConnection implements CameraConnection {
         this.source = source;
         this.options = options;
         this.wakeUp = wakeUp;
-        matroskaMonitor = options.container() == IngestContainer.MATROSKA ? new MatroskaParameterSetMonitor() : null;
     }
 
     /** Runs the child, and returns after its exit. The kernel kills the child if this thread ends earlier. */
@@ -86,9 +87,7 @@ final class FfmpegConnection implements CameraConnection {
 
     @Override
     public @Nullable Defect findDefect() {
-        String message = matroskaMonitor != null && matroskaMonitor.hasUndecodableKeyFrame()
-                ? "the camera has changed its parameter sets"
-                : filter.findDefect();
+        String message = filter.findDefect();
         return loggedDefect != null || message == null ? loggedDefect : new Defect(message, options);
     }
 
@@ -127,7 +126,7 @@ final class FfmpegConnection implements CameraConnection {
     private Outcome copyOutput(Process process) throws IOException, InterruptedException {
         child.complete(process.toHandle());
         Stopwatch stopwatch = Stopwatch.createStarted();
-        var log = new FfmpegLog(source, options);
+        var log = new FfmpegLog(source, options, keyFrameSizes);
         var areOptionsSuitable = new CompletableFuture<Boolean>();
         Thread logReader =
                 Thread.ofPlatform().daemon().name("ffmpeg-log").start(() -> readLog(process, log, areOptionsSuitable));
@@ -151,25 +150,29 @@ final class FfmpegConnection implements CameraConnection {
 
     /** Returns whether the child has written a byte. */
     private boolean bufferOutput(InputStream output) throws IOException, InterruptedException {
-        byte[] block = new byte[READ_BYTES];
-        int length = 0;
+        ByteBuffer block = ByteBuffer.allocate(READ_BYTES);
+        var results = new ArrayList<ByteBuffer>();
         boolean hasOutput = false;
-        for (int byteCount; (byteCount = output.read(block, length, block.length - length)) >= 0; ) {
-            hasOutput = true;
-            length += byteCount;
-            int finalLength = length;
-            if (matroskaMonitor == null) {
-                finalLength = filter.filterPackets(block, length);
+        for (boolean isEnd = false; !isEnd; results.clear()) {
+            int byteCount = output.read(block.array(), block.position(), block.remaining());
+            isEnd = byteCount < 0;
+            hasOutput |= !isEnd;
+            block.position(block.position() + Math.max(0, byteCount)).flip();
+            if (options.container() == IngestContainer.MATROSKA) {
+                matroskaFilter.filterBytes(block, isEnd, results::add);
             } else {
-                matroskaMonitor.addBytes(ByteBuffer.wrap(block, 0, length));
+                filter.filterBytes(block, isEnd, results::add);
             }
-            if (!addBytes(block, finalLength)) {
-                return true;
+            for (ByteBuffer result : results) {
+                if (!addBytes(result)) {
+                    return true;
+                }
             }
-            length -= finalLength;
-            System.arraycopy(block, finalLength, block, 0, length);
+            // A filter can hold a whole key frame or cluster.
+            block = block.remaining() == block.capacity()
+                    ? ByteBuffer.allocate(2 * block.capacity()).put(block)
+                    : block.compact();
         }
-        var _ = addBytes(block, length);
         return hasOutput;
     }
 
@@ -193,17 +196,21 @@ final class FfmpegConnection implements CameraConnection {
     }
 
     /** Waits for space, and returns false if the connection is aborted meanwhile. */
-    private synchronized boolean addBytes(byte[] block, int byteCount) throws InterruptedException {
-        while (buffer.remaining() < byteCount) {
-            if (isAborted) {
-                return false;
+    private synchronized boolean addBytes(ByteBuffer bytes) throws InterruptedException {
+        while (bytes.hasRemaining()) {
+            int byteCount = Math.min(bytes.remaining(), READ_BYTES);
+            while (buffer.remaining() < byteCount) {
+                if (isAborted) {
+                    return false;
+                }
+                wait();
             }
-            wait();
-        }
-        boolean wasBelowHalf = buffer.position() < BUFFER_BYTES / 2;
-        buffer.put(block, 0, byteCount);
-        if (wasBelowHalf && buffer.position() >= BUFFER_BYTES / 2) {
-            wakeUp.run();
+            boolean wasBelowHalf = buffer.position() < BUFFER_BYTES / 2;
+            buffer.put(bytes.slice(bytes.position(), byteCount));
+            bytes.position(bytes.position() + byteCount);
+            if (wasBelowHalf && buffer.position() >= BUFFER_BYTES / 2) {
+                wakeUp.run();
+            }
         }
         return true;
     }

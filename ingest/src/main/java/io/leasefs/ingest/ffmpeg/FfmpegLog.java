@@ -46,6 +46,9 @@ final class FfmpegLog {
     /** The filter {@code noise} logs this for each video frame. */
     private static final String VIDEO_FRAME = " - amount 0 drop ";
 
+    private static final Pattern KEY_FRAME_SIZE = Pattern.compile("\\[verbose] (\\d{1,9})\\.000000$");
+
+    private final KeyFrameSizes keyFrameSizes;
     private final FeedSource source;
     private final RemuxOptions options;
     private final Set<String> videoCodecs = new HashSet<>();
@@ -65,7 +68,8 @@ final class FfmpegLog {
     private long videoFrameCount;
     private @Nullable String change;
 
-    FfmpegLog(FeedSource source, RemuxOptions options) {
+    FfmpegLog(FeedSource source, RemuxOptions options, KeyFrameSizes keyFrameSizes) {
+        this.keyFrameSizes = keyFrameSizes;
         this.source = source;
         this.options = options;
         changes = new StreamChanges(options.container());
@@ -100,6 +104,11 @@ final class FfmpegLog {
     void addLine(String line) {
         if (line.contains(VIDEO_FRAME)) {
             videoFrameCount++;
+            return;
+        }
+        Matcher size = KEY_FRAME_SIZE.matcher(line);
+        if (size.find()) {
+            keyFrameSizes.addSize(Integer.parseInt(size.group(1)));
             return;
         }
         if (change == null) {

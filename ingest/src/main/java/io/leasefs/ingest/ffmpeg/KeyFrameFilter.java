@@ -1,37 +1,83 @@
 package io.leasefs.ingest.ffmpeg;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.leasefs.media.codec.Codec;
+import io.leasefs.media.codec.ParameterSetTable;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Normalizes the {@link KeyFrameHeader}s in a child's MPEG-TS, and detects the changes of the video that the child does not report.
- * It rewrites bytes in place, so the packets and their counters stay valid.
+ * Gives each key frame in a child's MPEG-TS the camera's current parameter sets, instead of the initial ones that the child inserts.
+ * It also detects a change of the codec, which the child does not report.
  */
 final class KeyFrameFilter {
-    /** A key frame whose first slice is further from its start passes unchanged. */
+    /** A frame whose first slice is further from its start passes unchanged. */
     private static final int MAX_HEADER_BYTES = 16 << 10;
 
+    private static final int MAX_FRAME_BYTES = 32 << 20;
     private static final int PACKET_BYTES = 188;
+    private static final int MAX_PAYLOAD_BYTES = 184;
     private static final int PES_HEADER_BYTES = 9;
 
-    /** A sequence parameter set in this many consecutive key frames shows that the camera sends it with each one. */
-    private static final int MIN_STABLE_KEY_FRAME_COUNT = 5;
+    /** The child adds an access unit delimiter to a frame without one. */
+    private static final int MAX_DELIMITER_BYTES = 7;
+
+    /** A unit of FLV or MP4 becomes one byte shorter when a start code replaces its length. */
+    private static final int MAX_UNIT_COUNT = 256;
+
+    private static final class VideoStream {
+        final Codec codec;
+
+        /** Those of the first key frame, which the child may insert into any later one. */
+        final List<ByteString> initialSets;
+
+        final ParameterSetTable table;
+
+        /** Shifts the continuity counters. */
+        int addedPacketCount;
+
+        VideoStream(KeyFrameHeader firstHeader) {
+            codec = firstHeader.getCodec();
+            initialSets = firstHeader.listFirstGroup();
+            table = new ParameterSetTable(codec == Codec.HEVC, initialSets);
+        }
+    }
 
     /**
-     * @param initialSet the sequence parameter set that the child inserts into a key frame which has none
-     * @param keyFrameCount the number of consecutive key frames with {@code currentSet}
+     * The payloads of a frame's first packets, as views of the input.
+     *
+     * @param isFinal false if more input can add a payload
      */
-    private record VideoState(ByteString initialSet, ByteString currentSet, long keyFrameCount) {}
+    private record FramePrefix(List<ByteBuffer> payloads, boolean isFinal) {
+        int getLength() {
+            return payloads.stream().mapToInt(ByteBuffer::remaining).sum();
+        }
 
-    private final Map<Integer, VideoState> statesByPid = new HashMap<>();
+        byte[] copyBytes() {
+            var bytes = ByteBuffer.allocate(getLength());
+            payloads.forEach(payload -> bytes.put(payload.duplicate()));
+            return bytes.array();
+        }
+    }
+
+    private final KeyFrameSizes originalSizes;
+    private final Map<Integer, VideoStream> streamsByPid = new HashMap<>();
     private int firstVideoPid = -1;
     private Codec firstVideoCodec = Codec.UNKNOWN;
+    private long keyFrameCount;
     private volatile @Nullable String defect;
+
+    KeyFrameFilter(KeyFrameSizes originalSizes) {
+        this.originalSizes = originalSizes;
+    }
 
     /** Returns why later frames of this child do not decode. Any thread may call it. */
     @Nullable
@@ -39,17 +85,50 @@ final class KeyFrameFilter {
         return defect;
     }
 
-    /** Returns the length of the prefix of {@code bytes} that is final. The next call must start with the remaining bytes. */
-    int filterPackets(byte[] bytes, int length) {
-        int offset = 0;
-        while (offset + PACKET_BYTES <= length
-                && (!startsKeyFrame(bytes, offset) || tryFilterKeyFrame(bytes, offset, length))) {
-            if (getPid(bytes, offset) == firstVideoPid && hasOtherCodec(bytes, offset)) {
+    /**
+     * Passes the filtered form of a prefix of {@code input} to {@code output}. The next call must start with the remaining bytes.
+     * {@code input} wraps a whole array, which this changes.
+     */
+    void filterBytes(ByteBuffer input, boolean isEnd, Consumer<ByteBuffer> output) throws InterruptedException {
+        byte[] bytes = input.array();
+        int offset = input.position();
+        for (; offset + PACKET_BYTES <= input.limit(); offset += PACKET_BYTES) {
+            int pid = getPid(bytes, offset);
+            if (pid == firstVideoPid && hasOtherCodec(bytes, offset)) {
                 defect = "the camera has changed its video codec";
             }
-            offset += PACKET_BYTES;
+            ByteString addedPayloads = defect == null && startsVideoFrame(bytes, offset) ? filterFrame(input, offset, isEnd) : ByteString.EMPTY;
+            if (addedPayloads == null) {
+                break;
+            }
+            VideoStream stream = streamsByPid.get(pid);
+            if (stream == null) {
+                continue;
+            }
+            int counter = bytes[offset + 3] + stream.addedPacketCount;
+            bytes[offset + 3] = (byte) ((bytes[offset + 3] & 0xF0) | (counter & 0x0F));
+            if (!addedPayloads.isEmpty()) {
+                passBytes(input, offset + PACKET_BYTES, output);
+                output.accept(formatPackets(pid, counter, addedPayloads));
+                stream.addedPacketCount += addedPayloads.size() / MAX_PAYLOAD_BYTES;
+            }
         }
-        return offset;
+        passBytes(input, isEnd ? input.limit() : offset, output);
+    }
+
+    private static void passBytes(ByteBuffer input, int endOffset, Consumer<ByteBuffer> output) {
+        output.accept(input.slice(input.position(), endOffset - input.position()));
+        input.position(endOffset);
+    }
+
+    private static ByteBuffer formatPackets(int pid, int previousCounter, ByteString payloads) {
+        var packets = ByteBuffer.allocate(payloads.size() / MAX_PAYLOAD_BYTES * PACKET_BYTES);
+        for (int index = 0; packets.hasRemaining(); index++) {
+            packets.putInt(0x4700_0010 | pid << 8 | ((previousCounter + 1 + index) & 0x0F));
+            payloads.substring(index * MAX_PAYLOAD_BYTES, (index + 1) * MAX_PAYLOAD_BYTES)
+                    .copyTo(packets);
+        }
+        return packets.flip();
     }
 
     /** The child keeps the parser of the first codec, so the key frames of another one can start anywhere in its frames. */
@@ -71,12 +150,95 @@ final class KeyFrameFilter {
         return false;
     }
 
-    /** Returns false if the frame's header continues beyond {@code length}. */
-    private boolean tryFilterKeyFrame(byte[] bytes, int startOffset, int length) {
+    /** Returns the payloads of the packets that must follow the frame's first one, or null if more input is needed. */
+    private @Nullable ByteString filterFrame(ByteBuffer input, int offset, boolean isEnd) throws InterruptedException {
+        int pid = getPid(input.array(), offset);
+        boolean isKeyFrame = hasRandomAccessIndicator(input.array(), offset);
+        VideoStream stream = streamsByPid.get(pid);
+        if (stream == null ? !isKeyFrame : !stream.codec.needsParameterSets()) {
+            keyFrameCount += isKeyFrame ? 1 : 0;
+            return ByteString.EMPTY;
+        }
+        Codec codec = stream == null ? Codec.UNKNOWN : stream.codec;
+        FramePrefix prefix = findPrefix(input, offset, PACKET_BYTES);
+        KeyFrameHeader header = KeyFrameHeader.parseHeader(prefix.copyBytes(), codec);
+        if (header == null) {
+            prefix = findPrefix(input, offset, MAX_HEADER_BYTES);
+            header = KeyFrameHeader.parseHeader(prefix.copyBytes(), codec);
+        }
+        if (header == null) {
+            if (!prefix.isFinal() && !isEnd) {
+                return null;
+            }
+            keyFrameCount += isKeyFrame ? 1 : 0;
+            return ByteString.EMPTY;
+        }
+        if (stream == null) {
+            stream = new VideoStream(header);
+            streamsByPid.put(pid, stream);
+        }
+        if (firstVideoPid < 0) {
+            firstVideoPid = pid;
+            firstVideoCodec = stream.codec;
+        }
+        List<ByteString> sets = header.listSets();
+        if (!isKeyFrame) {
+            var _ = stream.table.addFrame(sets);
+            return ByteString.EMPTY;
+        }
+        int removedCount = header.startsWithSets(stream.initialSets) ? stream.initialSets.size() : 0;
+        List<ByteString> leadingSets = sets.subList(0, removedCount);
+        if (!stream.table.getSets().containsAll(leadingSets)
+                && !stream.table.areSuperseded(leadingSets, sets.subList(removedCount, sets.size()))) {
+            FramePrefix frame = findPrefix(input, offset, MAX_FRAME_BYTES);
+            if (!frame.isFinal() && !isEnd) {
+                return null;
+            }
+            removedCount = hasChildInserted(header.countLeadingBytes(removedCount), frame.getLength()) ? removedCount : 0;
+        }
+        keyFrameCount++;
+        List<ByteString> requiredSets = stream.table.addFrame(sets.subList(removedCount, sets.size()));
+        return replaceHeader(
+                prefix, header.getLength(), header.formatNormalizedBytes(removedCount, requiredSets, MAX_PAYLOAD_BYTES));
+    }
+
+    /** Only a frame's size tells the child's insertion of the initial parameter sets from the camera's return to them. */
+    private boolean hasChildInserted(int setBytes, int frameBytes) throws InterruptedException {
+        OptionalInt originalBytes = originalSizes.findSize(keyFrameCount);
+        int addedBytes = frameBytes - originalBytes.orElse(frameBytes);
+        if (originalBytes.isEmpty() || addedBytes < -MAX_UNIT_COUNT || addedBytes > setBytes + MAX_DELIMITER_BYTES) {
+            defect = "the camera has changed its parameter sets";
+            return false;
+        }
+        return addedBytes > MAX_DELIMITER_BYTES;
+    }
+
+    /** Returns the bytes that do not fit, which belong after the first payload. */
+    private static ByteString replaceHeader(FramePrefix prefix, int oldHeaderBytes, ByteString newHeader) {
+        byte[] oldBytes = prefix.copyBytes();
+        ByteBuffer newBytes = newHeader
+                .concat(ByteString.copyFrom(oldBytes, oldHeaderBytes, oldBytes.length - oldHeaderBytes))
+                .asReadOnlyByteBuffer();
+        ByteString addedPayloads = null;
+        for (ByteBuffer payload : prefix.payloads()) {
+            newBytes.get(payload.array(), payload.position(), payload.remaining());
+            if (addedPayloads == null) {
+                addedPayloads = ByteString.copyFrom(newBytes, newHeader.size() - oldHeaderBytes);
+            }
+        }
+        return requireNonNull(addedPayloads);
+    }
+
+    /** Searches {@code maxBytes} of {@code input} from the frame's first packet on. */
+    private static FramePrefix findPrefix(ByteBuffer input, int startOffset, int maxBytes) {
+        byte[] bytes = input.array();
         int pid = getPid(bytes, startOffset);
         var payloads = new ArrayList<ByteBuffer>();
-        int offset = startOffset;
-        for (; offset + PACKET_BYTES <= Math.min(length, startOffset + MAX_HEADER_BYTES); offset += PACKET_BYTES) {
+        for (int offset = startOffset; offset + PACKET_BYTES <= startOffset + maxBytes; offset += PACKET_BYTES) {
+            int endOffset = offset + PACKET_BYTES;
+            if (endOffset > input.limit()) {
+                return new FramePrefix(payloads, false);
+            }
             if (getPid(bytes, offset) != pid) {
                 continue;
             }
@@ -86,52 +248,32 @@ final class KeyFrameFilter {
             } else if (startsPesPacket(bytes, offset)) {
                 break;
             }
-            int endOffset = offset + PACKET_BYTES;
             payloadOffset = Math.min(payloadOffset, endOffset);
             payloads.add(ByteBuffer.wrap(bytes, payloadOffset, endOffset - payloadOffset));
+            if (hasStuffing(bytes, offset)) {
+                break;
+            }
         }
-        var frame = ByteBuffer.allocate(
-                payloads.stream().mapToInt(ByteBuffer::remaining).sum());
-        payloads.forEach(payload -> frame.put(payload.duplicate()));
-        KeyFrameHeader header = KeyFrameHeader.parseHeader(frame.array());
-        if (header == null) {
-            return offset + PACKET_BYTES <= length;
-        }
-        frame.rewind().put(0, header.formatNormalizedBytes());
-        payloads.forEach(payload -> frame.get(bytes, payload.position(), payload.remaining()));
-        compareHeader(pid, header);
-        return true;
+        return new FramePrefix(payloads, true);
     }
 
-    private void compareHeader(int pid, KeyFrameHeader header) {
-        ByteString firstSet = header.getFirstSequenceSet();
-        VideoState state =
-                statesByPid.getOrDefault(pid, new VideoState(firstSet, firstSet, MIN_STABLE_KEY_FRAME_COUNT));
-        ByteString currentSet = header.getActiveSequenceSet();
-        if (firstVideoPid < 0) {
-            firstVideoPid = pid;
-            firstVideoCodec = header.getCodec();
-        }
-        boolean isChanged = !currentSet.equals(state.currentSet());
-        if (isChanged
-                && state.keyFrameCount() < MIN_STABLE_KEY_FRAME_COUNT
-                && (currentSet.equals(state.initialSet()) || state.currentSet().equals(state.initialSet()))) {
-            // The camera omits its new parameter sets from some key frames, which get the child's outdated ones.
-            defect = "the camera has changed its parameter sets";
-        }
-        statesByPid.put(pid, new VideoState(state.initialSet(), currentSet, isChanged ? 1 : state.keyFrameCount() + 1));
-    }
-
-    /** The muxer sets the random access indicator in the first packet of each key frame. */
-    private static boolean startsKeyFrame(byte[] bytes, int offset) {
-        if (!startsPesPacket(bytes, offset)
-                || (bytes[offset + 3] & 0x20) == 0
-                || bytes[offset + 4] == 0
-                || (bytes[offset + 5] & 0x40) == 0) {
-            return false;
-        }
+    private static boolean startsVideoFrame(byte[] bytes, int offset) {
         int payloadOffset = getPayloadOffset(bytes, offset);
-        return payloadOffset + PES_HEADER_BYTES <= offset + PACKET_BYTES && (bytes[payloadOffset + 3] & 0xF0) == 0xE0;
+        return startsPesPacket(bytes, offset)
+                && payloadOffset + PES_HEADER_BYTES <= offset + PACKET_BYTES
+                && bytes[payloadOffset + 1] == 0
+                && bytes[payloadOffset + 2] == 1
+                && (bytes[payloadOffset + 3] & 0xF0) == 0xE0;
+    }
+
+    /** The muxer sets it in the first packet of each key frame. */
+    private static boolean hasRandomAccessIndicator(byte[] bytes, int offset) {
+        return getPayloadOffset(bytes, offset) > offset + 5 && (bytes[offset + 5] & 0x40) != 0;
+    }
+
+    /** The muxer pads only the last packet of a frame. Its adaptation fields have no other option than the clock reference. */
+    private static boolean hasStuffing(byte[] bytes, int offset) {
+        return getPayloadOffset(bytes, offset) > offset + ((bytes[offset + 5] & 0x10) == 0 ? 6 : 12);
     }
 
     private static boolean startsPesPacket(byte[] bytes, int offset) {

@@ -2,25 +2,30 @@ package io.leasefs.ingest.ffmpeg;
 
 import com.google.protobuf.ByteString;
 import io.leasefs.media.codec.Codec;
-import java.nio.ByteBuffer;
+import io.leasefs.media.codec.ParameterSetTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The units of a key frame before its first slice, in the byte stream format of H.264, H.265 or MPEG-2. The child's filter
- * {@code dump_extra} puts the parameter sets of the session description before all of the camera's units. That displaces the access
+ * The units of a frame before its first slice, in the byte stream format of H.264, H.265 or MPEG-2. The child's filter
+ * {@code dump_extra} puts the parameter sets of the session description before all units of a key frame. That displaces the access
  * unit delimiter, which must be first, and precedes the camera's own parameter sets with ones that may be outdated.
  */
 final class KeyFrameHeader {
     private static final int START_CODE_BYTES = 3;
+    private static final ByteString LONG_START_CODE = ByteString.fromHex("00000001");
 
     /** @param bytes from the start code up to the next one, whose optional leading zero byte counts as part of that next one */
     private record Unit(ByteString bytes, int codeIndex) {
         /** Index 0 is the byte after the start code. */
         int getByte(int index) {
             return codeIndex + index < bytes.size() ? Byte.toUnsignedInt(bytes.byteAt(codeIndex + index)) : 0;
+        }
+
+        ByteString getContent() {
+            return ParameterSetTable.removeTrailingZeros(bytes.substring(codeIndex));
         }
     }
 
@@ -32,17 +37,23 @@ final class KeyFrameHeader {
         this.units = units;
     }
 
-    /** Returns null unless {@code frame} has a sequence parameter set or sequence header, and the start of a slice after it. */
-    static @Nullable KeyFrameHeader parseHeader(byte[] frame) {
+    /**
+     * Returns null unless {@code frame} has the start of a slice. If {@code knownCodec} is {@link Codec#UNKNOWN}, a sequence parameter
+     * set or sequence header must precede that.
+     */
+    static @Nullable KeyFrameHeader parseHeader(byte[] frame, Codec knownCodec) {
         List<Unit> units = splitUnits(frame);
-        Codec codec = units.stream()
-                .map(KeyFrameHeader::detectCodec)
-                .filter(Codec::isVideo)
-                .findFirst()
-                .orElse(Codec.UNKNOWN);
+        Codec codec = knownCodec.isVideo()
+                ? knownCodec
+                : units.stream()
+                        .map(KeyFrameHeader::detectCodec)
+                        .filter(Codec::isVideo)
+                        .findFirst()
+                        .orElse(Codec.UNKNOWN);
         for (int index = 0; codec.isVideo() && index < units.size(); index++) {
             if (isSlice(codec, units.get(index))
-                    && units.stream().limit(index).anyMatch(unit -> detectCodec(unit) == codec)) {
+                    && (knownCodec.isVideo()
+                            || units.stream().limit(index).anyMatch(unit -> detectCodec(unit) == codec))) {
                 return new KeyFrameHeader(codec, units.subList(0, index));
             }
         }
@@ -53,71 +64,80 @@ final class KeyFrameHeader {
         return codec;
     }
 
+    int getLength() {
+        return countBytes(units);
+    }
+
     /** It is empty for MPEG-2, whose every key frame has the camera's own sequence header. */
-    ByteString getFirstSequenceSet() {
-        return findSequenceSet(units);
+    List<ByteString> listSets() {
+        return units.stream().filter(this::isParameterSet).map(Unit::getContent).toList();
     }
 
-    ByteString getActiveSequenceSet() {
-        return findSequenceSet(units.subList(countSupersededUnits(), units.size()));
-    }
-
-    /** Returns the units with the delimiter first, and with zero bytes instead of superseded parameter sets. The length is the same. */
-    byte[] formatNormalizedBytes() {
-        var bytes = ByteBuffer.allocate(
-                units.stream().mapToInt(unit -> unit.bytes().size()).sum());
-        units.stream().filter(this::isDelimiter).forEach(unit -> unit.bytes().copyTo(bytes));
-        List<Unit> keptUnits = units.stream()
-                .skip(countSupersededUnits())
-                .filter(unit -> !isDelimiter(unit))
-                .toList();
-        bytes.position(bytes.capacity()
-                - keptUnits.stream().mapToInt(unit -> unit.bytes().size()).sum());
-        keptUnits.forEach(unit -> unit.bytes().copyTo(bytes));
-        return bytes.array();
-    }
-
-    /** Returns the length of the first group of parameter sets, with a delimiter before it, if later units redefine them, or else 0. */
-    private int countSupersededUnits() {
-        int count = isDelimiter(units.getFirst()) ? 1 : 0;
-        for (int previousType = 0; count < units.size(); count++) {
-            int type = getType(codec, units.get(count));
-            if (!isParameterSet(type) || type < previousType) {
+    /** Returns the first run of parameter sets, which ends where the camera's own ones can start. */
+    List<ByteString> listFirstGroup() {
+        var group = new ArrayList<ByteString>();
+        int previousType = 0;
+        for (Unit unit : units.stream().dropWhile(unit -> !isParameterSet(unit)).toList()) {
+            if (!isParameterSet(unit) || getType(codec, unit) < previousType || redefinesPictureSet(group, unit)) {
                 break;
             }
-            previousType = type;
+            previousType = getType(codec, unit);
+            group.add(unit.getContent());
         }
-        List<Unit> laterUnits = units.subList(count, units.size());
-        List<Integer> pictureSetIds = listPictureSetIds(units.subList(0, count));
-        boolean isSuperseded = !pictureSetIds.isEmpty()
-                && laterUnits.stream().anyMatch(unit -> detectCodec(unit) == codec)
-                && !findSequenceSet(laterUnits).isEmpty()
-                && listPictureSetIds(laterUnits).containsAll(pictureSetIds);
-        return isSuperseded ? count : 0;
+        return group;
     }
 
-    private ByteString findSequenceSet(List<Unit> candidates) {
-        return filterUnits(candidates, codec == Codec.HEVC ? 33 : 7)
-                .map(unit -> unit.bytes().substring(unit.codeIndex()))
-                .findFirst()
-                .orElse(ByteString.EMPTY);
+    /** Returns whether the frame starts with {@code sets}, apart from a delimiter. */
+    boolean startsWithSets(List<ByteString> sets) {
+        return listLeadingUnits(sets.size()).stream()
+                .map(Unit::getContent)
+                .toList()
+                .equals(sets);
     }
 
-    /** The id is the Exp-Golomb code after the unit's header. */
-    private List<Integer> listPictureSetIds(List<Unit> candidates) {
-        int headerBytes = codec == Codec.HEVC ? 2 : 1;
-        return filterUnits(candidates, codec == Codec.HEVC ? 34 : 8)
-                .map(unit -> unit.getByte(headerBytes) << 24 | unit.getByte(headerBytes + 1) << 16)
-                .map(bits -> bits >>> (31 - 2 * Integer.numberOfLeadingZeros(bits)))
-                .toList();
+    /** Returns the length of the first {@code setCount} units, apart from a delimiter. */
+    int countLeadingBytes(int setCount) {
+        return countBytes(listLeadingUnits(setCount));
     }
 
-    private Stream<Unit> filterUnits(List<Unit> candidates, int type) {
-        return candidates.stream().filter(unit -> codec.needsParameterSets() && getType(codec, unit) == type);
+    /**
+     * Returns the units with the delimiter first, and with {@code newSets} instead of the first {@code oldSetCount} others. Zero bytes
+     * make the length that of this header plus a multiple of {@code stepBytes}.
+     */
+    ByteString formatNormalizedBytes(int oldSetCount, List<ByteString> newSets, int stepBytes) {
+        boolean keepsSets = oldSetCount == newSets.size() && startsWithSets(newSets);
+        Stream<ByteString> addedUnits = keepsSets ? Stream.of() : newSets.stream().map(LONG_START_CODE::concat);
+        Stream<ByteString> keptUnits = units.stream()
+                .filter(unit -> !isDelimiter(unit))
+                .skip(keepsSets ? 0 : oldSetCount)
+                .map(Unit::bytes);
+        ByteString rest =
+                ByteString.copyFrom(Stream.concat(addedUnits, keptUnits).toList());
+        ByteString delimiters = ByteString.copyFrom(
+                units.stream().filter(this::isDelimiter).map(Unit::bytes).toList());
+        int spareBytes = getLength() - delimiters.size() - rest.size();
+        return delimiters
+                .concat(ByteString.copyFrom(new byte[spareBytes < 0 ? Math.floorMod(spareBytes, stepBytes) : spareBytes]))
+                .concat(rest);
     }
 
-    private boolean isParameterSet(int type) {
-        return codec == Codec.HEVC ? type >= 32 && type <= 34 : type == 7 || type == 8;
+    private boolean redefinesPictureSet(List<ByteString> sets, Unit unit) {
+        var table = new ParameterSetTable(codec == Codec.HEVC, sets);
+        return getType(codec, unit) == (codec == Codec.HEVC ? 34 : 8)
+                && sets.stream().anyMatch(set -> table.areSuperseded(List.of(set), List.of(unit.getContent())));
+    }
+
+    private List<Unit> listLeadingUnits(int count) {
+        return units.stream().filter(unit -> !isDelimiter(unit)).limit(count).toList();
+    }
+
+    private static int countBytes(List<Unit> units) {
+        return units.stream().mapToInt(unit -> unit.bytes().size()).sum();
+    }
+
+    private boolean isParameterSet(Unit unit) {
+        int type = getType(codec, unit);
+        return codec.needsParameterSets() && (codec == Codec.HEVC ? type >= 32 && type <= 34 : type == 7 || type == 8);
     }
 
     private boolean isDelimiter(Unit unit) {

@@ -1,16 +1,18 @@
 package io.leasefs.ingest.ffmpeg;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** Random key frames of H.264, in reads of random sizes. */
 class KeyFrameFilterTest {
@@ -20,9 +22,10 @@ class KeyFrameFilterTest {
     private static final ByteString DELIMITER = ByteString.fromHex("0000000109f0");
 
     private Random random = new Random(0);
+    private KeyFrameSizes sizes = new KeyFrameSizes();
 
     @Test
-    void putsDelimiterFirstAndKeepsOneGroupOfParameterSets() {
+    void putsDelimiterFirstAndKeepsOneGroupOfParameterSets() throws Exception {
         for (int seed = 0; seed < SEED_COUNT; seed++) {
             random = new Random(seed);
             ByteString describedSets = createUnit("67").concat(createUnit("68ce"));
@@ -45,7 +48,7 @@ class KeyFrameFilterTest {
     }
 
     @Test
-    void passesEveryByteOfMalformedFrames() {
+    void passesEveryByteOfMalformedFrames() throws Exception {
         List<String> pieces =
                 List.of("000001", "00000001", "00", "09", "67", "68", "65", "4001", "42", "44", "46", "26", "b3", "01");
         for (int seed = 0; seed < SEED_COUNT; seed++) {
@@ -59,29 +62,95 @@ class KeyFrameFilterTest {
         }
     }
 
-    /** Each letter is the sequence parameter set of a key frame. The child inserts set "a" where the camera sends none. */
-    @ParameterizedTest
-    @CsvSource({
-        "aaaaaaa, false",
-        "abbbbbbb, false",
-        "aabbbbbaa, false",
-        "abbbbbaaaaabbbbba, false",
-        "aaba, true",
-        "aabbbba, true",
-        "aabbbbbab, true",
-        "aabbbbbca, true"
-    })
-    void reportsInitialParameterSetsUnlessCameraRepeatsItsOwn(String setNames, boolean isDefectExpected) {
-        var filter = new KeyFrameFilter();
-        for (int index = 0; index < setNames.length(); index++) {
-            char setName = setNames.charAt(index);
+    /**
+     * The camera changes its sets at random, also back to the initial ones, and sends them with a random subset of the frames. The
+     * child inserts the initial sets into some key frames. Each key frame must define the camera's current sets last.
+     */
+    @Test
+    void givesEachKeyFrameTheCurrentParameterSets() throws Exception {
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            random = new Random(seed);
+            sizes = new KeyFrameSizes();
+            List<ByteString> sequenceSets = List.of(createUnit("6742"), createUnit("674d"));
+            List<ByteString> pictureSets = List.of(createUnit("68ce"), createUnit("68ee"));
+            ByteString initialSets = sequenceSets.getFirst().concat(pictureSets.getFirst());
+            ByteString sequenceSet = sequenceSets.getFirst();
+            ByteString pictureSet = pictureSets.getFirst();
+            var packets = new ByteArrayOutputStream();
+            var expectedFrames = new ArrayList<List<ByteString>>();
+            for (int index = 0; index < 12; index++) {
+                boolean isKeyFrame = index == 0 || random.nextBoolean();
+                int ownSetCount = random.nextInt(3);
+                sequenceSet = ownSetCount > 1 ? sequenceSets.get(random.nextInt(2)) : sequenceSet;
+                pictureSet = ownSetCount > 0 ? pictureSets.get(random.nextInt(2)) : pictureSet;
+                ByteString slice = createUnit(isKeyFrame ? "65" : "41");
+                ByteString frame = (ownSetCount > 1 ? sequenceSet : ByteString.EMPTY)
+                        .concat(ownSetCount > 0 ? pictureSet : ByteString.EMPTY)
+                        .concat(slice);
+                if (isKeyFrame) {
+                    sizes.addSize(frame.size());
+                    boolean inserts = (index == 0 || random.nextBoolean()) && !frame.startsWith(initialSets);
+                    frame = inserts ? initialSets.concat(frame) : frame;
+                }
+                packets.writeBytes(formatPackets(DELIMITER.concat(frame), isKeyFrame));
+                expectedFrames.add(isKeyFrame ? List.of(sequenceSet, pictureSet, slice) : List.of(slice));
+            }
+
+            List<String> frames = listFrames(filterInPieces(numberPackets(packets.toByteArray())));
+
+            assertThat(frames).hasSameSizeAs(expectedFrames);
+            for (int index = 0; index < frames.size(); index++) {
+                for (ByteString unit : expectedFrames.get(index)) {
+                    String expectedUnit = CharMatcher.anyOf("\0\1").trimLeadingFrom(unit.toString(ISO_8859_1));
+                    assertThat(findLastUnit(frames.get(index), expectedUnit.charAt(0)))
+                            .as("seed %d, frame %d", seed, index)
+                            .isEqualTo(expectedUnit);
+                }
+            }
+        }
+    }
+
+    @Test
+    void needsNewConnectionIfLoggedSizeDoesNotFitFrame() throws Exception {
+        var filter = new KeyFrameFilter(sizes);
+        for (char setName : "aba".toCharArray()) {
+            sizes.addSize(100_000);
             byte[] packets = formatPackets(
                     DELIMITER.concat(ByteString.fromHex("0000000167%c10000000168ce0000016588".formatted(setName))));
-            assertThat(filter.filterPackets(packets, packets.length)).isEqualTo(packets.length);
+            filter.filterBytes(ByteBuffer.wrap(packets), false, _ -> {});
         }
 
-        assertThat(filter.findDefect())
-                .isEqualTo(isDefectExpected ? "the camera has changed its parameter sets" : null);
+        assertThat(filter.findDefect()).isEqualTo("the camera has changed its parameter sets");
+    }
+
+    private static String findLastUnit(String frame, char unitHeader) {
+        return Splitter.on("\0\0\1")
+                .splitToStream(frame)
+                .filter(unit -> unit.startsWith(String.valueOf(unitHeader)))
+                .map(CharMatcher.is('\0')::trimTrailingFrom)
+                .reduce("", (_, later) -> later);
+    }
+
+    private static byte[] numberPackets(byte[] packets) {
+        for (int offset = 0; offset < packets.length; offset += 2 * PACKET_BYTES) {
+            packets[offset + 3] |= (byte) (offset / (2 * PACKET_BYTES) & 0x0F);
+        }
+        return packets;
+    }
+
+    /** Returns the payloads of the video, and checks its continuity counters. */
+    private static List<String> listFrames(byte[] packets) {
+        var frames = new ArrayList<String>();
+        int counter = 0;
+        for (int offset = 0; offset < packets.length; offset += PACKET_BYTES) {
+            if (packets[offset + 2] == 0) {
+                assertThat(packets[offset + 3] & 0x0F).isEqualTo(counter++ & 0x0F);
+                int headerBytes = (packets[offset + 3] & 0x20) == 0 ? 4 : 5 + Byte.toUnsignedInt(packets[offset + 4]);
+                String start = (packets[offset + 1] & 0x40) == 0 ? frames.removeLast() : "";
+                frames.add(start + new String(packets, offset + headerBytes, PACKET_BYTES - headerBytes, ISO_8859_1));
+            }
+        }
+        return frames;
     }
 
     private ByteString createUnit(String startHex) {
@@ -93,27 +162,28 @@ class KeyFrameFilterTest {
                 .concat(ByteString.copyFrom(body));
     }
 
-    private byte[] filterInPieces(byte[] packets) {
-        var filter = new KeyFrameFilter();
+    private byte[] filterInPieces(byte[] packets) throws InterruptedException {
+        var filter = new KeyFrameFilter(sizes);
         var output = new ByteArrayOutputStream();
-        byte[] block = new byte[packets.length];
-        int length = 0;
-        for (int offset = 0; offset < packets.length; ) {
+        ByteBuffer block = ByteBuffer.allocate(packets.length);
+        for (int offset = 0; offset < packets.length; block.compact()) {
             int byteCount = Math.min(packets.length - offset, random.nextInt(1, 500));
-            System.arraycopy(packets, offset, block, length, byteCount);
+            block.put(packets, offset, byteCount).flip();
             offset += byteCount;
-            length += byteCount;
-            int finalLength = filter.filterPackets(block, length);
-            output.write(block, 0, finalLength);
-            length -= finalLength;
-            System.arraycopy(block, finalLength, block, 0, length);
+            filter.filterBytes(
+                    block,
+                    offset == packets.length,
+                    bytes -> output.writeBytes(ByteString.copyFrom(bytes).toByteArray()));
         }
-        output.write(block, 0, length);
-        return output.toByteArray();
+                return output.toByteArray();
+    }
+
+    private static byte[] formatPackets(ByteString keyFrame) {
+        return formatPackets(keyFrame, true);
     }
 
     /** Each packet has an adaptation field, and a null packet follows it. */
-    private static byte[] formatPackets(ByteString frame) {
+    private static byte[] formatPackets(ByteString frame, boolean isKeyFrame) {
         ByteString content = PES_HEADER.concat(frame);
         var output = new ByteArrayOutputStream();
         for (int offset = 0; offset < content.size(); offset += PACKET_BYTES - 6) {
@@ -123,7 +193,7 @@ class KeyFrameFilterTest {
             ByteBuffer.wrap(packet)
                     .putInt(offset == 0 ? 0x4741_0030 : 0x4701_0030)
                     .put((byte) (PACKET_BYTES - 5 - payload.size()))
-                    .put((byte) (offset == 0 ? 0x40 : 0));
+                    .put((byte) (offset == 0 && isKeyFrame ? 0x40 : 0));
             payload.copyTo(packet, PACKET_BYTES - payload.size());
             output.writeBytes(packet);
             output.writeBytes(

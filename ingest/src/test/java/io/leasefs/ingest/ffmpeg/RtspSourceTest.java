@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
 import io.leasefs.testkit.Clips;
-import io.leasefs.testkit.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -76,28 +75,8 @@ class RtspSourceTest extends FfmpegFixture {
         assertThat(recording.defect()).isNull();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void needsNewConnectionOnlyIfChangedParameterSetsAreNotRepeated(boolean areRepeated) throws Exception {
-        TestVideo first = TestVideo.encodeH264(SMALL, "");
-        TestVideo second = TestVideo.encodeH264(LARGE, "");
-        var frames = new ArrayList<>(first.frames());
-        frames.add(second.frames().getFirst());
-        frames.addAll(second.removeUnits(unit -> !areRepeated && second.isParameterSet(unit))
-                .subList(1, FRAME_COUNT));
-
-        Recording recording = recordFrames(first, frames);
-
-        assertThat(decodeFrames(recording.getContent()))
-                .containsAll(decodeFrames(second.getContent()).subList(0, areRepeated ? FRAME_COUNT : GROUP_LENGTH));
-        assertThat(recording.getDefectMessage())
-                .isEqualTo(areRepeated ? "" : "the camera has changed its parameter sets");
-    }
-
-    /** Every later session has the same description, so another connection has the same defect. */
+    /** Every later session has the same description, so another connection would not help. */
     @Test
-    @ExpectedFailure(
-            "sequence parameter sets are compared as bytes, also where the difference does not affect decoding")
     void keepsConnectionWhoseDescriptionHasAnotherLevel() throws Exception {
         TestVideo video = TestVideo.encodeH264(SMALL, "");
         var frames = new ArrayList<>(video.removeUnits(video::isParameterSet));
