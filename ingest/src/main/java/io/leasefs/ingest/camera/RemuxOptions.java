@@ -23,6 +23,8 @@ public record RemuxOptions(
         COPY,
         /** For AAC without a decoder configuration, which ffmpeg decodes but no muxer stores. */
         ENCODE,
+        /** Like {@link #COPY}, and a decoder reports the first frame of a stream that is announced, but has sent none yet. */
+        AWAIT,
         /** No container can carry the audio. */
         OMIT
     }

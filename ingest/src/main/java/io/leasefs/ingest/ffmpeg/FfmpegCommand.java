@@ -47,14 +47,17 @@ final class FfmpegCommand {
         return builder;
     }
 
-    static List<String> listArguments(FeedSource source, RemuxOptions options) {
+    /** {@code knownAudio} is this release's specifier for the audio streams whose parameters are known. */
+    static List<String> listArguments(FeedSource source, RemuxOptions options, String knownAudio) {
         var arguments = new ArrayList<String>();
         addArguments(arguments, "-hide_banner -nostdin -nostats -loglevel level+verbose");
         addArguments(arguments, "-f concat -safe 0 -auto_convert 0 -protocol_whitelist pipe");
         // The demuxer takes a long step back for a wrap of the timestamps, which makes it a step of up to 26 h forward.
         addArguments(arguments, "-dts_error_threshold 3600");
         addArguments(arguments, "-fflags +genpts -fpsprobesize 0 -i pipe:0");
-        String streams = options.omitsAudio() ? "-map 0:v" : "-map 0:v? -map 0:a?";
+        String streams = options.omitsAudio()
+                ? "-map 0:v"
+                : "-map 0:v? -map " + (skipsUnknownAudio(source, options) ? knownAudio : "0:a?");
         addArguments(arguments, streams);
         // An audio stream that sends nothing would otherwise delay the video by 10 s.
         addArguments(arguments, "-c copy -max_interleave_delta 500000");
@@ -71,7 +74,15 @@ final class FfmpegCommand {
             addArguments(arguments, streams);
             addArguments(arguments, "-c copy -copyinkf -max_interleave_delta 1 -f framehash -hash adler32 pipe:2");
         }
+        if (options.audioMode() == AudioMode.AWAIT) {
+            addArguments(arguments, "-vn -sn -dn -map 0:a? -map -" + knownAudio + " -f null -");
+        }
         return arguments;
+    }
+
+    /** No muxer accepts audio whose parameters are unknown. MPEG-TS has them only in the frames, and RTSP in its description. */
+    static boolean skipsUnknownAudio(FeedSource source, RemuxOptions options) {
+        return options.container() != IngestContainer.MATROSKA && !source.getScheme().startsWith("rtsp");
     }
 
     private static String formatVideoFilters(FeedSource source, RemuxOptions options) {

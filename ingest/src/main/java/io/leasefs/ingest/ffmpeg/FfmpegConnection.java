@@ -25,6 +25,7 @@ final class FfmpegConnection implements CameraConnection {
     private static final int BUFFER_BYTES = 4 * READ_BYTES;
 
     private final String executable;
+    private final String knownAudio;
     private final FeedSource source;
     private final RemuxOptions options;
     private final Runnable wakeUp;
@@ -45,8 +46,9 @@ final class FfmpegConnection implements CameraConnection {
     private volatile boolean isSegmented;
     private volatile @Nullable Outcome outcome;
 
-    FfmpegConnection(String executable, FeedSource source, RemuxOptions options, Runnable wakeUp) {
+    FfmpegConnection(String executable, String knownAudio, FeedSource source, RemuxOptions options, Runnable wakeUp) {
         this.executable = executable;
+        this.knownAudio = knownAudio;
         this.source = source;
         this.options = options;
         this.wakeUp = wakeUp;
@@ -56,7 +58,7 @@ final class FfmpegConnection implements CameraConnection {
     void runChild() {
         try {
             outcome = copyOutput(
-                    FfmpegCommand.createProcessBuilder(executable, FfmpegCommand.listArguments(source, options))
+                    FfmpegCommand.createProcessBuilder(executable, FfmpegCommand.listArguments(source, options, knownAudio))
                             .start());
         } catch (IOException | InterruptedException | RuntimeException | OutOfMemoryError error) {
             failConnection(error);

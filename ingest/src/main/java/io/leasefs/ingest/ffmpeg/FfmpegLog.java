@@ -30,7 +30,7 @@ final class FfmpegLog {
     private static final Pattern STREAM = Pattern.compile("^\\[info] +Stream #0:\\d+\\S*: (Video|Audio): (\\w+)");
     private static final Pattern ERROR = Pattern.compile("\\[(?:error|fatal|panic)] (?:pipe:\\d: )?(.*)");
     private static final Pattern CONSEQUENCE = Pattern.compile(
-            "^Impossible to open|^Conversion failed|^Error opening input file|^Task finished|^Terminating thread|^\\s*$");
+            "^Impossible to open|^Conversion failed|^Error opening input file|^Task finished|^Terminating thread|^Parsed 'usable|^\\s*$");
     private static final Pattern REFUSAL = Pattern.compile(
             "(?i)\\b40[13]\\b(?! ?[,x:])|unauthori[sz]ed|forbidden|authenticat|incorrect passphrase|password");
     private static final Pattern NETWORK_FAILURE =
@@ -42,6 +42,11 @@ final class FfmpegLog {
 
     /** The log does not name the format of a file in a script, but FLV counts in milliseconds. */
     private static final Pattern FLV_VIDEO = Pattern.compile("Video: (?:h264|hevc)\\b.* 1k tbn");
+
+    private static final Pattern KNOWN_AUDIO = Pattern.compile(", \\d+ Hz, (?!0 channels)");
+
+    /** The filter graph of {@link AudioMode#AWAIT} logs this when it gets its first frame. */
+    private static final Pattern DECODED_AUDIO = Pattern.compile("\\[verbose] tb:\\S+ samplefmt:\\w+ samplerate:[1-9]");
 
     /** The filter {@code noise} logs this for each video frame. */
     private static final String VIDEO_FRAME = " - amount 0 drop ";
@@ -63,6 +68,8 @@ final class FfmpegLog {
     private boolean lacksParameters;
     private boolean lacksTimestamp;
     private boolean lacksAacConfiguration;
+    private boolean hasUnknownAudio;
+    private boolean hasDecodedAudio;
     private boolean isFlv;
     private boolean isSegmented;
     private long videoFrameCount;
@@ -98,6 +105,15 @@ final class FfmpegLog {
             return new Defect(
                     "the camera's AAC has no decoder configuration, and is encoded again", getRequiredOptions());
         }
+        if (options.audioMode() == AudioMode.AWAIT && hasDecodedAudio) {
+            return new Defect("the camera's audio has started", options.withAudioMode(AudioMode.COPY));
+        }
+        if (options.audioMode() == AudioMode.COPY
+                && hasUnknownAudio
+                && isOutputOpen
+                && getRequiredOptions().equals(options)) {
+            return new Defect("the camera announces audio, but sends none yet", options.withAudioMode(AudioMode.AWAIT));
+        }
         return change == null ? null : new Defect(change, options);
     }
 
@@ -122,7 +138,11 @@ final class FfmpegLog {
         if (!isOutputOpen && stream.find()) {
             (stream.group(1).equals("Video") ? videoCodecs : audioCodecs).add(stream.group(2));
             isFlv |= FLV_VIDEO.matcher(line).find();
+            hasUnknownAudio |= stream.group(1).equals("Audio")
+                    && FfmpegCommand.skipsUnknownAudio(source, options)
+                    && !KNOWN_AUDIO.matcher(line).find();
         }
+        hasDecodedAudio |= DECODED_AUDIO.matcher(line).find();
         Matcher error = ERROR.matcher(line);
         if (error.find() && !CONSEQUENCE.matcher(error.group(1)).find()) {
             String redactedMessage = source.redactMessage(error.group(1));
@@ -158,11 +178,15 @@ final class FfmpegLog {
         boolean fitsTransportStream =
                 TRANSPORT_STREAM_CODECS.containsAll(videoCodecs) && TRANSPORT_STREAM_CODECS.containsAll(audioCodecs);
         AudioMode audioMode = lacksAacConfiguration ? AudioMode.ENCODE : options.audioMode();
+        if ((audioMode == AudioMode.ENCODE && !audioCodecs.contains("aac"))
+                || (audioMode == AudioMode.AWAIT && !(hasUnknownAudio && fitsTransportStream))) {
+            audioMode = AudioMode.COPY;
+        }
         boolean isHttp = source.getScheme().startsWith("http");
         return new RemuxOptions(
                 fitsTransportStream ? IngestContainer.MPEG_TS : IngestContainer.MATROSKA,
                 isHttp && audioCodecs.isEmpty() && videoCodecs.contains("mjpeg"),
-                audioMode == AudioMode.ENCODE && !audioCodecs.contains("aac") ? AudioMode.COPY : audioMode,
+                audioMode,
                 options.fillsTimestamps() || lacksTimestamp,
                 options.monitorsHeaders() || (isHttp && isFlv));
     }

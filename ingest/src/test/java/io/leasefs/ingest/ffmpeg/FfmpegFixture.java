@@ -54,7 +54,12 @@ abstract class FfmpegFixture {
     /** Returns the first connection whose options suit the camera. */
     Recording recordCamera(String url) throws Exception {
         FeedSource source = FeedSource.parseUrl(url);
-        RemuxOptions options = RemuxOptions.createDefault(IngestContainer.MPEG_TS, source);
+        return recordCamera(url, RemuxOptions.createDefault(IngestContainer.MPEG_TS, source));
+    }
+
+    Recording recordCamera(String url, RemuxOptions firstOptions) throws Exception {
+        FeedSource source = FeedSource.parseUrl(url);
+        RemuxOptions options = firstOptions;
         for (int count = 0; count < MAX_CONNECTION_COUNT; count++) {
             Recording recording = recordConnection(source, options);
             if (recording.outcome().requiredOptions() == null) {

@@ -190,17 +190,52 @@ class HttpSourceTest extends FfmpegFixture {
     }
 
     @Test
-    @ExpectedFailure("a child that omits the audio keeps omitting it, and nothing reports its first frame")
     void noticesAudioThatStartsAfterAnalysis() throws Exception {
-        byte[] stream =
-                Clips.runFfmpeg("-itsoffset 25 -f lavfi -i sine=r=16000:d=4 -f lavfi -i testsrc2=s=160x96:r=10:d=30"
-                        + " -pix_fmt yuv420p" + H264 + " -c:a aac -f mpegts -");
+        // The connections start at 0 s, at 0 s again, and when the audio has started.
+        List<byte[]> streams = List.of(encodeStreamWithAudioFrom(25), encodeStreamWithAudioFrom(0));
+        var connectionCount = new AtomicInteger();
+        String url = startServer(_ -> streams.get(connectionCount.getAndIncrement() / 2)) + "/live.ts";
 
-        Recording recording = recordCamera(startServer(_ -> stream) + "/live.ts");
+        Recording first = recordCamera(url);
+        assertThat(connectionCount).hasValue(1);
+        assertThat(decodeFrames(first.getContent())).hasSize(300);
+        Recording second = recordCamera(url, first.defect().requiredOptions());
+        assertThat(decodeFrames(second.getContent())).hasSize(300);
+        assertThat(second.getDefectMessage()).isEqualTo("the camera's audio has started");
+        Recording third = recordCamera(url, second.defect().requiredOptions());
 
-        assertThat(recording.defect() != null || measureAudioSeconds(recording.getContent()) > 3)
-                .as("the audio is recorded, or another connection is requested")
-                .isTrue();
+        assertThat(measureAudioSeconds(third.getContent())).isGreaterThan(3);
+        assertThat(third.getDefectMessage()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void keepsSecondConnectionUnlessAudioStartsWithinIt(boolean hasAudioStarted) throws Exception {
+        byte[] silentStream = removeAudioPackets(encodeStreamWithAudioFrom(0));
+        byte[] laterStream = hasAudioStarted ? encodeStreamWithAudioFrom(0) : silentStream;
+        var connectionCount = new AtomicInteger();
+        String url = startServer(_ -> connectionCount.getAndIncrement() == 0 ? silentStream : laterStream) + "/live.ts";
+
+        Recording recording = recordCamera(url, recordCamera(url).defect().requiredOptions());
+
+        assertThat(decodeFrames(recording.getContent())).hasSize(300);
+        assertThat(measureAudioSeconds(recording.getContent()) > 3).isEqualTo(hasAudioStarted);
+        assertThat(recording.getDefectMessage()).isEmpty();
+    }
+
+    private static byte[] encodeStreamWithAudioFrom(int startSeconds) throws Exception {
+        return Clips.runFfmpeg("-itsoffset " + startSeconds + " -f lavfi -i sine=r=16000:d=4"
+                + " -f lavfi -i testsrc2=s=160x96:r=10:d=30 -pix_fmt yuv420p" + H264 + " -c:a aac -f mpegts -");
+    }
+
+    private static byte[] removeAudioPackets(byte[] stream) {
+        var output = new ByteArrayOutputStream();
+        for (int offset = 0; offset < stream.length; offset += 188) {
+            if ((ByteBuffer.wrap(stream).getShort(offset + 1) & 0x1FFF) != 0x101) {
+                output.write(stream, offset, 188);
+            }
+        }
+        return output.toByteArray();
     }
 
     private byte[] readFirstAudioFrames(byte[] content) throws Exception {
