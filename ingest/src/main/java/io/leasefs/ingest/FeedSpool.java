@@ -25,6 +25,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -70,8 +71,8 @@ final class FeedSpool {
     private volatile long backlogBytes;
     private volatile long blockedBytes;
     private volatile long flushNanoTime;
+    private volatile long waitMillis;
     private volatile boolean isDraining;
-    private volatile boolean isWaiting;
     private volatile boolean isClosed;
     private boolean isRefused;
 
@@ -113,12 +114,22 @@ final class FeedSpool {
 
     /** Returns whether an upload is slow, although the cluster has not refused it. Any thread may call it. */
     boolean isWaitingForCluster() {
-        return isWaiting;
+        return waitMillis > SLOW_FLUSH.toMillis();
     }
 
     /** Any thread may call it. */
     boolean hasRecentFlush() {
         return loop.getNanoTime() - flushNanoTime < SLOW_FLUSH.toNanos();
+    }
+
+    /** Returns for how long an upload that the cluster has not refused has waited. Any thread may call it. */
+    long getWaitMillis() {
+        return waitMillis;
+    }
+
+    /** Any thread may call it. */
+    long getMillisSinceFlush() {
+        return TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - flushNanoTime);
     }
 
     /** Records that the spool is due to be drained and deleted. It must run on the server's loop. */
@@ -140,7 +151,7 @@ final class FeedSpool {
     void recordStatus(RecorderStatus status) {
         boolean isSlow = status.waitMillis() > SLOW_FLUSH.toMillis();
         backlogBytes = status.backlogBytes();
-        isWaiting = isSlow && !isRefused;
+        waitMillis = isRefused ? 0 : status.waitMillis();
         if (status.waitMillis() == 0) {
             blockedBytes = 0;
         } else {
@@ -227,7 +238,7 @@ final class FeedSpool {
     }
 
     private void retryDrain(Throwable error) {
-        isWaiting = false;
+        waitMillis = 0;
         blockedBytes = 0;
         LOG.warn("Cannot drain spool {}, and will retry: {}", name, ErrorMessages.describeError(error));
         loop.schedule(DRAIN_RETRY_DELAY.toNanos(), this::drainSpool);

@@ -56,6 +56,13 @@ final class FeedSpools {
                 && spools.stream().noneMatch(FeedSpool::hasRecentFlush);
     }
 
+    /** Returns for how long an upload has waited while the cluster has acknowledged no other. */
+    long getUploadStallMillis() {
+        return Math.min(
+                spools.stream().mapToLong(FeedSpool::getWaitMillis).max().orElse(0),
+                spools.stream().mapToLong(FeedSpool::getMillisSinceFlush).min().orElse(0));
+    }
+
     boolean hasStalledDrain() {
         return spools.stream().anyMatch(FeedSpool::isDrainStalled);
     }

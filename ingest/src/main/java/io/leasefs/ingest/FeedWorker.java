@@ -115,6 +115,8 @@ final class FeedWorker {
         }
         current.hasOtherReceiver = feed.getAssignment().getReceiversCount() > 1;
         current.isUploadRequested = isUploadRequested;
+        current.isVideoExpected = feed.getAssignment().getIsVideoExpected()
+                && feed.getDefinition().getSource().equals(current.definition.getSource());
         if (isWriter && replacedReceiver == null && nowNanos >= claimNanos) {
             current.isClaimAllowed = true;
         }

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,6 +51,12 @@ public final class IngestServer {
     /** For this long the receivers of such a server continue, because their successors may not have a key frame yet. */
     private static final long LINGER_NANOS = Duration.ofSeconds(10).toNanos();
 
+    /** After a longer time without a response, uploads may have waited for the leader. */
+    private static final long MAX_RESPONSE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** The time in which the uploads find a leader that has returned. */
+    private static final long UPLOAD_RECOVERY_NANOS = Duration.ofSeconds(3).toNanos();
+
     /** Below the limit of a request. */
     private static final int MAX_STATUS_BYTES = 56 << 10;
 
@@ -71,6 +78,7 @@ public final class IngestServer {
     private long lastResponseNanos;
     private long lastResponseNanoTime;
     private long lingerEndNanos;
+    private long uploadRecoveryNanos;
     private String lastFailure = "";
 
     public IngestServer(EventLoop loop, IngestHost host, AsyncClient client, IngestSettings settings) {
@@ -146,6 +154,7 @@ public final class IngestServer {
                 .setVersion(version)
                 .setDrainBytes(spools.getDrainBytes())
                 .setIsUploadBlocked(spools.isUploadBlocked())
+                .setUploadStallMillis(measureUploadStallMillis(nowNanos))
                 .setHasStalledDrain(spools.hasStalledDrain())
                 .addAllStatuses(selectStatuses(statuses, nowNanos))
                 .build();
@@ -162,6 +171,14 @@ public final class IngestServer {
                             }
                         },
                         loop);
+    }
+
+    /** A wait for the leader is no sign of a cut link to the chunk servers. */
+    private int measureUploadStallMillis(long nowNanos) {
+        long maxMillis = loop.getNanoTime() - lastResponseNanoTime > MAX_RESPONSE_INTERVAL_NANOS
+                ? 0
+                : TimeUnit.NANOSECONDS.toMillis(nowNanos - uploadRecoveryNanos);
+        return Math.clamp(Math.min(maxMillis, spools.getUploadStallMillis()), 0, Integer.MAX_VALUE);
     }
 
     /** Returns the statuses that have changed or are old, those that were sent longest ago first. */
@@ -200,6 +217,9 @@ public final class IngestServer {
         long nowNanos = clock.getNanos();
         if (loop.getNanoTime() - lastResponseNanoTime >= MIN_SILENCE_NANOS) {
             lingerEndNanos = nowNanos + LINGER_NANOS;
+        }
+        if (loop.getNanoTime() - lastResponseNanoTime > MAX_RESPONSE_INTERVAL_NANOS) {
+            uploadRecoveryNanos = nowNanos + UPLOAD_RECOVERY_NANOS;
         }
         lastResponseNanoTime = loop.getNanoTime();
         lastResponseNanos = nowNanos;

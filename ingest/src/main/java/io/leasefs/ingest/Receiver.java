@@ -53,6 +53,7 @@ final class Receiver implements RecorderListener {
     volatile boolean isClaimAllowed;
     volatile boolean hasOtherReceiver;
     volatile boolean isUploadRequested;
+    volatile boolean isVideoExpected;
     volatile @Nullable StoredKeyFrame writerKeyFrame;
 
     /** What is known about the camera, for the receiver that replaces this one. */
@@ -208,6 +209,9 @@ final class Receiver implements RecorderListener {
         loop.schedule(POLL_INTERVAL_NANOS, () -> pollReceiver(input, recorder));
         if (isRetired) {
             input.requestStop();
+        }
+        if (isVideoExpected) {
+            input.expectVideo();
         }
         input.pollCamera();
         boolean isWriter = isClaimAllowed;

@@ -120,6 +120,11 @@ public final class CameraInput implements InputSource {
                 : null;
     }
 
+    /** Records that another receiver has had video from the camera. */
+    public void expectVideo() {
+        expectedTracks = new Tracks(true, expectedTracks.hasAudio());
+    }
+
     /** Returns the profile for an input that replaces this one. */
     public CameraProfile getProfile() {
         RemuxOptions nextOptions = defect == null ? options : defect.requiredOptions();

@@ -3,13 +3,14 @@ package io.leasefs.media.matroska;
 import io.leasefs.media.splice.FrameSum;
 import java.nio.ByteBuffer;
 
-/** Covers track 1 of a range that starts at an element. */
+/** Covers the tracks 1 and 2 of a range that starts at an element. */
 public final class MatroskaFrameSum extends FrameSum {
     private static final byte FIRST_TRACK_NUMBER = (byte) 0x81;
     private static final int BLOCK_HEADER_BYTES = 1 + MatroskaParser.BLOCK_FIELD_BYTES;
 
     private long remainingBodyBytes;
     private boolean isInFrame;
+    private boolean isInAudioFrame;
 
     @Override
     public void addBytes(ByteBuffer bytes) {
@@ -17,6 +18,8 @@ public final class MatroskaFrameSum extends FrameSum {
             int byteCount = (int) Math.min(remainingBodyBytes, bytes.remaining());
             if (isInFrame) {
                 addPayload(bytes.slice(bytes.position(), byteCount));
+            } else if (isInAudioFrame) {
+                getAudioFrame().putBytes(bytes.slice(bytes.position(), byteCount));
             }
             bytes.position(bytes.position() + byteCount);
             remainingBodyBytes -= byteCount;
@@ -40,6 +43,8 @@ public final class MatroskaFrameSum extends FrameSum {
         boolean isInvalid = id == 0 || (!isContainer && element.bodyBytes() < 0);
         int blockHeaderBytes = isBlock ? BLOCK_HEADER_BYTES : 0;
         isInFrame = isInvalid || (isBlock && bytes.get(bodyIndex) == FIRST_TRACK_NUMBER);
+        isInAudioFrame = isBlock && bytes.get(bodyIndex) == FIRST_TRACK_NUMBER + 1;
+        var unused = finishAudioFrame();
         remainingBodyBytes = isInvalid ? Long.MAX_VALUE : isContainer ? 0 : element.bodyBytes() - blockHeaderBytes;
         bytes.position(bodyIndex + blockHeaderBytes);
         if (isInFrame) {

@@ -162,7 +162,11 @@ public final class IngestManager {
         }
         member.isUnstable &= nowNanos - member.returnNanos < UNSTABLE_PERIOD_NANOS
                 && heartbeat.getVersion().getTermNonce() != 0;
-        if (!member.isLive || member.isStopping != heartbeat.getIsStopping()) {
+        boolean wasUploadStalled = member.isUploadStalled();
+        member.uploadStallMillis = Integer.toUnsignedLong(heartbeat.getUploadStallMillis());
+        if (!member.isLive
+                || member.isStopping != heartbeat.getIsStopping()
+                || member.isUploadStalled() != wasUploadStalled) {
             changedDirectories.addAll(member.getStatuses().keySet());
         }
         member.storageId = heartbeat.getStorageId();
@@ -183,9 +187,15 @@ public final class IngestManager {
             resetStatuses(member, IngestState.SERVER_SILENT, nowNanos);
             changedDirectories.addAll(member.getStatuses().keySet());
         }
+        boolean hasCurrentFeeds = heartbeat.getVersion().getTermNonce() == termNonce
+                && heartbeat.getVersion().getChangeCount() == member.changeCount;
         for (ReceiverStatus status : heartbeat.getStatusesList()) {
             if (member.getStatuses().containsKey(status.getDirectory())) {
-                recordStatus(member, status, nowNanos);
+                // The video may be that of a source which the feed no longer has.
+                boolean isVideoExpected = status.getIsVideoExpected()
+                        && (hasCurrentFeeds
+                                || member.getStatus(status.getDirectory()).getIsVideoExpected());
+                recordStatus(member, status.toBuilder().setIsVideoExpected(isVideoExpected).build(), nowNanos);
             }
         }
     }

@@ -21,6 +21,12 @@ final class IngestMember {
     /** For this long a fault counts against a server, unless its process restarts. */
     private static final long FAULT_RETENTION_NANOS = Duration.ofMinutes(10).toNanos();
 
+    /** With one flush interval and the start of a receiver on another server, less than 5 s of input exist only on this one. */
+    private static final long MAX_UPLOAD_STALL_MILLIS = 2500;
+
+    /** The stalls of an outage that all servers share start within one flush interval and one heartbeat of each other. */
+    private static final long MIN_SHARED_STALL_MILLIS = 1000;
+
     private static final long NEVER_NANOS = Long.MIN_VALUE / 2;
 
     final String name;
@@ -59,6 +65,7 @@ final class IngestMember {
     boolean hasExtendedDeadline;
 
     boolean isUploadBlocked;
+    long uploadStallMillis;
     boolean hasStalledDrain;
     long spoolFaultNanos = NEVER_NANOS;
 
@@ -135,6 +142,15 @@ final class IngestMember {
     /** Returns false if its spools or its link to the chunk servers are known to fail. */
     boolean canStoreInput(long nowNanos) {
         return !isUploadBlocked && !hasSpoolFault(nowNanos);
+    }
+
+    /** Returns whether its feeds need another receiver, because it may be cut off from the chunk servers. */
+    boolean isUploadStalled() {
+        return uploadStallMillis >= MAX_UPLOAD_STALL_MILLIS;
+    }
+
+    boolean mayShareUploadStall() {
+        return isUploadBlocked || uploadStallMillis >= MIN_SHARED_STALL_MILLIS;
     }
 
     boolean hasSpoolFault(long nowNanos) {

@@ -135,7 +135,11 @@ final class ReceiverPlanner {
         if (!receivers.getFirst().equals(assigned.getFirst())) {
             assignment.setIsHandover(assigned.getFirst().isLive);
         } else if (status.getState() == IngestState.RECORDING) {
-            assignment.setContainerValue(status.getContainerValue()).setIsVideoExpected(status.getIsVideoExpected());
+            assignment
+                    .setContainerValue(status.getContainerValue())
+                    .setIsVideoExpected(assignment.getIsVideoExpected()
+                            || assigned.stream()
+                                    .anyMatch(member -> member.getStatus(directory).getIsVideoExpected()));
         }
         return assignment.build();
     }
@@ -310,7 +314,9 @@ final class ReceiverPlanner {
         List<IngestMember> regularReceivers = List.copyOf(receivers.subList(0, receiverCount));
         boolean hasFailure = regularReceivers.stream()
                 .anyMatch(member -> SERVER_DEPENDENT_STATES.contains(getState(member, directory)));
-        boolean isSlow = isSlowWriter(directory, receivers.getFirst(), nowNanos);
+        IngestMember writer = receivers.getFirst();
+        boolean isSlow = isSlowWriter(directory, writer, nowNanos)
+                || (writer.isUploadStalled() && isReceiving(getState(writer, directory)));
         if (!hasFailure && !isSlow) {
             if (getState(receivers.getFirst(), directory) == IngestState.RECORDING
                     && receivers.stream().allMatch(member -> isReceiving(getState(member, directory)))) {
@@ -334,7 +340,7 @@ final class ReceiverPlanner {
         }
         // For a slow writer, a second receiver is the trial, and a server whose own uploads wait is none.
         Stream<IngestMember> candidates =
-                streamCandidates(receivers).filter(member -> hasFailure || !member.isUploadBlocked);
+                streamCandidates(receivers).filter(member -> hasFailure || !member.mayShareUploadStall());
         boolean needsTrial = hasFailure || regularReceivers.stream().skip(1).allMatch(member -> member.isUploadBlocked);
         IngestMember server = needsTrial
                 ? selectServer(directory, candidates, receivers, true, nowNanos).orElse(null)

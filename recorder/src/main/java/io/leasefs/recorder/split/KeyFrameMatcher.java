@@ -12,11 +12,13 @@ import io.leasefs.media.mpegts.TransportStreamContainer;
 import io.leasefs.media.splice.FrameDigest;
 import io.leasefs.media.splice.FrameSum;
 import io.leasefs.protocol.wire.StoredKeyFrame;
+import io.leasefs.recorder.split.AudioMatcher.Mark;
 import io.leasefs.recorder.spool.Spool;
 import io.leasefs.recorder.wire.Checkpoint;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +32,8 @@ import java.util.TreeMap;
  * was paused gets old frames late.
  *
  * <p>Invariant: a standby discards the input between two key frames only if the writer has stored both, and the {@link FrameSum}
- * between them is equal for the two. Equal key frames alone do not show a hole in the writer's input.
+ * between them is equal for the two. Equal key frames alone do not show a hole in the writer's input. The {@link AudioMatcher}
+ * must also have proven the audio.
  */
 public final class KeyFrameMatcher {
     /** What a standby learns from a report of the writer. */
@@ -39,6 +42,8 @@ public final class KeyFrameMatcher {
         NONE,
         /** The cluster has all frames before that key frame. */
         PROVEN,
+        /** The cluster has the video before that key frame, and a later report may prove the audio. */
+        PENDING,
         /** The cluster may lack frames before that key frame. */
         UNPROVEN
     }
@@ -48,6 +53,9 @@ public final class KeyFrameMatcher {
 
     /** A report covers the key frames of this many flushes, because a later report can overtake it. */
     private static final int REPORTED_CHECKPOINT_COUNT = 3;
+
+    /** The proof of the audio can lag by a report or two, because a muxer delays the audio. */
+    private static final int MAX_STALLED_REPORT_COUNT = 3;
 
     private static final int READ_BYTES = 64 << 10;
     private static final int SYNC_BYTE = 0x47;
@@ -59,6 +67,9 @@ public final class KeyFrameMatcher {
     /** For each key frame, the sum of the frames before it. */
     private final TreeMap<Long, Long> sumsByOffset = new TreeMap<>();
 
+    private final TreeMap<Long, Mark> audioMarksByOffset = new TreeMap<>();
+    private final LinkedHashMap<Long, Mark> writerMarksByDigest = new LinkedHashMap<>();
+    private final AudioMatcher audio = new AudioMatcher();
     private final ArrayDeque<Long> checkpointOffsets = new ArrayDeque<>();
     private final LinkedHashMap<Long, Long> writerSumsByDigest = new LinkedHashMap<>();
 
@@ -67,6 +78,9 @@ public final class KeyFrameMatcher {
 
     private long anchorOffset = -1;
     private long unprovenEndOffset;
+
+    /** The consecutive reports that have proven video, but no further audio. */
+    private int stalledReportCount;
 
     public KeyFrameMatcher(Spool spool, StreamSplitter splitter) {
         this.spool = spool;
@@ -83,6 +97,8 @@ public final class KeyFrameMatcher {
             }
             sumsByOffset.headMap(checkpointOffsets.getFirst()).clear();
             digestsByOffset.headMap(checkpointOffsets.getFirst()).clear();
+            audioMarksByOffset.headMap(checkpointOffsets.getFirst()).clear();
+            audio.removeFramesBefore(checkpointOffsets.getFirst());
         }
         for (Checkpoint entryPoint : splitter.getEntryPoints()) {
             long offset = entryPoint.getOffset();
@@ -91,15 +107,19 @@ public final class KeyFrameMatcher {
                 continue;
             }
             if (last == null || last.getKey() < checkpointOffset) {
-                sumsByOffset.put(offset, hashPosition(offset));
+                putSum(offset, hashPosition(offset));
                 continue;
             }
             var _ = findDigest(last.getKey());
             Spool.Gap gap = spool.findGap(last.getKey() + 1);
             boolean hasGap = gap != null && gap.startOffset() <= offset;
-            sumsByOffset.put(
-                    offset, hasGap ? hashPosition(offset) : last.getValue() + sumFrames(last.getKey(), offset));
+            putSum(offset, hasGap ? hashPosition(offset) : last.getValue() + sumFrames(last.getKey(), offset));
         }
+    }
+
+    private void putSum(long offset, long sum) {
+        sumsByOffset.put(offset, sum);
+        audioMarksByOffset.put(offset, audio.getMark());
     }
 
     /** Returns whether the spool holds input that a report has shown to be {@link Match#UNPROVEN}. */
@@ -122,9 +142,13 @@ public final class KeyFrameMatcher {
         NavigableMap<Long, Long> storedSums = sumsByOffset.headMap(offset, true);
         for (Map.Entry<Long, Long> sum :
                 Iterables.skip(storedSums.entrySet(), Math.max(0, storedSums.size() - MAX_REPORTED_KEY_FRAME_COUNT))) {
+            Mark mark = requireNonNull(audioMarksByOffset.get(sum.getKey()));
             digestsByOffset
                     .getOrDefault(sum.getKey(), OptionalLong.empty())
-                    .ifPresent(digest -> report.addRecentDigests(digest).addFrameSums(sum.getValue()));
+                    .ifPresent(digest -> report.addRecentDigests(digest)
+                            .addFrameSums(sum.getValue())
+                            .addAudioDigests(mark.digest())
+                            .addAudioSums(mark.sum()));
         }
         return Optional.of(report.build());
     }
@@ -133,8 +157,13 @@ public final class KeyFrameMatcher {
     public void recordReport(StoredKeyFrame report) {
         for (int index = 0; index < Math.min(report.getRecentDigestsCount(), report.getFrameSumsCount()); index++) {
             writerSumsByDigest.putLast(report.getRecentDigests(index), report.getFrameSums(index));
+            if (index < Math.min(report.getAudioDigestsCount(), report.getAudioSumsCount())) {
+                writerMarksByDigest.putLast(
+                        report.getRecentDigests(index),
+                        new Mark(report.getAudioDigests(index), report.getAudioSums(index)));
+            }
             if (writerSumsByDigest.size() > MAX_WRITER_KEY_FRAME_COUNT) {
-                writerSumsByDigest.pollFirstEntry();
+                writerMarksByDigest.remove(writerSumsByDigest.pollFirstEntry().getKey());
             }
         }
     }
@@ -150,7 +179,9 @@ public final class KeyFrameMatcher {
             findAnchor(startOffset);
         }
         Long writerSum = anchorOffset == startOffset ? writerSumsByDigest.get(digest) : null;
+        long audioEndOffset = writerSum == null ? startOffset : findAudioEndOffset(startOffset);
         Checkpoint previous = null;
+        boolean isAudioLagging = false;
         long matchOffset = -1;
         for (Checkpoint entryPoint : splitter.getEntryPoints()) {
             long offset = entryPoint.getOffset();
@@ -159,15 +190,37 @@ public final class KeyFrameMatcher {
                     if (previous != null && previous.getOffset() > startOffset) {
                         splitter.discardInputBefore(previous);
                         anchorOffset = previous.getOffset();
+                        isAudioLagging = false;
                     }
-                    return Match.PROVEN;
+                    stalledReportCount = isAudioLagging ? stalledReportCount + 1 : 0;
+                    if (stalledReportCount < MAX_STALLED_REPORT_COUNT) {
+                        return isAudioLagging ? Match.PENDING : Match.PROVEN;
+                    }
                 }
                 matchOffset = offset;
             }
-            previous = entryPoint;
+            isAudioLagging = offset > audioEndOffset;
+            previous = isAudioLagging ? previous : entryPoint;
         }
         unprovenEndOffset = Math.max(unprovenEndOffset, matchOffset);
         return matchOffset < 0 ? Match.NONE : Match.UNPROVEN;
+    }
+
+    /** Returns the offset up to which the writer has the audio. The proof of the video must have its anchor at {@code startOffset}. */
+    private long findAudioEndOffset(long startOffset) {
+        // At the start of the input, the audio before the first key frame is unknown, so the mark of the second one also counts.
+        Long firstOffset = sumsByOffset.ceilingKey(startOffset);
+        Long lastOffset = startOffset == 0 && firstOffset != null ? sumsByOffset.higherKey(firstOffset) : firstOffset;
+        var anchorMarks = new ArrayList<Mark>();
+        for (long offset : sumsByOffset.headMap(lastOffset == null ? 0 : lastOffset, true).keySet()) {
+            OptionalLong digest = digestsByOffset.getOrDefault(offset, OptionalLong.empty());
+            Mark mark = digest.isEmpty() ? null : writerMarksByDigest.get(digest.getAsLong());
+            if (mark != null) {
+                anchorMarks.add(mark);
+            }
+        }
+        audio.findAnchor(startOffset, anchorMarks);
+        return audio.findProvenEndOffset(startOffset, writerMarksByDigest.values());
     }
 
     /** A proof starts at the spool's first frame, which the writer must have reported as a key frame. */
@@ -182,6 +235,8 @@ public final class KeyFrameMatcher {
         if (writerSum != null) {
             anchorOffset = startOffset;
             sumDifference = writerSum - first.getValue();
+            stalledReportCount = 0;
+            audio.clearAnchor();
         }
     }
 
@@ -189,6 +244,7 @@ public final class KeyFrameMatcher {
         return spool.getProgress().getCheckpoint().getOffset();
     }
 
+    /** It also adds the audio to {@link #audio}. */
     private long sumFrames(long startOffset, long endOffset) throws IOException {
         var block = ByteBuffer.allocate((int) Math.min(READ_BYTES, endOffset - startOffset));
         FrameSum sum = null;
@@ -201,7 +257,8 @@ public final class KeyFrameMatcher {
             }
             sum.addBytes(block.flip());
         }
-        return requireNonNull(sum).finishFrame();
+        audio.addFrames(startOffset, requireNonNull(sum).finishAudioFrame());
+        return sum.finishFrame();
     }
 
     /** Returns a value that no other spool or offset has. As a sum it prevents any proof across {@code offset}. */

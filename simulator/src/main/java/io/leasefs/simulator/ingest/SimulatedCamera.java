@@ -43,6 +43,9 @@ final class SimulatedCamera {
     /** What later connections report. */
     Tracks tracks = new Tracks(true, false);
 
+    /** Replaces {@link #tracks} after the next connection. */
+    @Nullable Tracks nextTracks;
+
     Duration extraSetupTime = Duration.ZERO;
 
     int connectionCount;
@@ -55,6 +58,8 @@ final class SimulatedCamera {
 
     /** Whether an AAC frame with the same number follows each video frame. */
     boolean sendsAudio;
+
+    int maxAudioDelayFrameCount;
 
     private final List<Connection> connections = new ArrayList<>();
 
@@ -108,6 +113,9 @@ final class SimulatedCamera {
         /** The connection loses the audio frames before this one. */
         int firstAudioFrameNumber;
 
+        /** The muxer places each audio frame after the video frame that is this many later. */
+        private final int audioDelayFrameCount = connectionCount % (maxAudioDelayFrameCount + 1);
+
         private int silentFrameNumber = Integer.MAX_VALUE;
         private int endFrameNumber = Integer.MAX_VALUE;
 
@@ -120,6 +128,8 @@ final class SimulatedCamera {
                     : Math.max(0, setupFrameNumber / burstFrameCount - 1) * burstFrameCount;
             nextFrameNumber = firstFrameNumber;
             connectionCount++;
+            tracks = nextTracks == null ? tracks : nextTracks;
+            nextTracks = null;
             if (countOpenConnections() >= maxConnectionCount) {
                 abortConnection();
             }
@@ -161,7 +171,7 @@ final class SimulatedCamera {
                     putPacket(target, PROGRAM_MAP_PID, sendsAudio ? PROGRAM_MAP_WITH_AUDIO : PROGRAM_MAP);
                 }
                 putPacket(target, VIDEO_PID, createPesPacket(0x1E0, createVideoFrame(isKeyFrame)));
-                if (sendsAudio && nextFrameNumber >= firstAudioFrameNumber) {
+                if (sendsAudio && nextFrameNumber - audioDelayFrameCount >= firstAudioFrameNumber) {
                     putPacket(target, AUDIO_PID, createPesPacket(0x1C0, createAudioFrame()));
                 }
             }
@@ -217,7 +227,7 @@ final class SimulatedCamera {
         }
 
         private ByteString createAudioFrame() {
-            return ByteString.fromHex(ADTS_HEADER).concat(ByteString.copyFromUtf8(formatAudioLabel(nextFrameNumber)));
+            return ByteString.fromHex(ADTS_HEADER).concat(ByteString.copyFromUtf8(formatAudioLabel(nextFrameNumber - audioDelayFrameCount)));
         }
 
         private ByteString createVideoFrame(boolean isKeyFrame) {

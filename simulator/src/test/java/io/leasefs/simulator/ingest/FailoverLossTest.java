@@ -1,18 +1,16 @@
 package io.leasefs.simulator.ingest;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.protobuf.ByteString;
-import io.leasefs.client.FileStatus;
 import io.leasefs.ingest.camera.CameraConnection.Tracks;
 import io.leasefs.protocol.wire.ChangeFeeds.Operation;
 import io.leasefs.protocol.wire.IngestState;
-import io.leasefs.testkit.ExpectedFailure;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The footage that another ingest server must supply when the writer fails. */
 class FailoverLossTest extends IngestFixture {
@@ -24,13 +22,11 @@ class FailoverLossTest extends IngestFixture {
     }
 
     @Test
-    @ExpectedFailure("a second receiver compares only video, and discards the audio that the writer has lost")
     void storesAudioThatWriterLostWithoutItsVideo() throws Exception {
         assertThat(listMissingAudioFrames(false)).isEmpty();
     }
 
     @Test
-    @ExpectedFailure("another server connects only 8 s after the writer has lost the chunk servers")
     void destroyedServerWithoutChunkServersLosesAtMostFiveSeconds() throws Exception {
         startRecording(2, 1, 1);
         SimulatedIngestServer writer = getReceiver(0);
@@ -58,6 +54,23 @@ class FailoverLossTest extends IngestFixture {
         assertRecording();
         assertThat(getReceiver(0).getLastConnection(formatUrl(0)).findTracks().hasVideo())
                 .isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void receiverWithOnlyAudioReconnectsIfOtherHasVideo(int receiverIndex) throws Exception {
+        startServers(2);
+        getCamera(0).tracks = receiverIndex == 0 ? ONLY_AUDIO : new Tracks(true, true);
+        addFeeds(1, 2);
+        getCamera(0).nextTracks = receiverIndex == 1 ? ONLY_AUDIO : new Tracks(true, true);
+        cluster.waitUntil(() -> getCamera(0).connectionCount == 2);
+        getCamera(0).tracks = new Tracks(true, true);
+
+        runSeconds(70);
+
+        assertRecording();
+        assertThat(servers)
+                .allMatch(server -> server.getLastConnection(formatUrl(0)).findTracks().hasVideo());
     }
 
     @Test
@@ -113,13 +126,6 @@ class FailoverLossTest extends IngestFixture {
         runSeconds(20);
         checkFootage();
 
-        var content = new StringBuilder();
-        for (FileStatus file : listFiles()) {
-            content.append(new String(operator.readFile(file.path()), ISO_8859_1));
-        }
-        return IntStream.range(firstNumber - frameCount, firstNumber + 2 * frameCount)
-                .filter(number -> content.indexOf(SimulatedCamera.formatAudioLabel(number)) < 0)
-                .boxed()
-                .toList();
+        return listMissingAudioFrames(firstNumber - frameCount, firstNumber + 2 * frameCount);
     }
 }

@@ -1,5 +1,6 @@
 package io.leasefs.simulator.ingest;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -144,6 +145,17 @@ abstract class IngestFixture {
             frames.addAll(SimulatedCamera.listFrameNumbers(operator.readFile(file.path())));
         }
         return frames;
+    }
+
+    List<Integer> listMissingAudioFrames(int firstNumber, int endNumber) throws LeaseFsException {
+        var content = new StringBuilder();
+        for (FileStatus file : listFiles()) {
+            content.append(new String(operator.readFile(file.path()), ISO_8859_1));
+        }
+        return IntStream.range(firstNumber, endNumber)
+                .filter(number -> content.indexOf(SimulatedCamera.formatAudioLabel(number)) < 0)
+                .boxed()
+                .toList();
     }
 
     void checkFootage() throws LeaseFsException {

@@ -22,8 +22,7 @@ class ServerHealthTest extends IngestFixture {
         startRecording(2, 1, receiverCount);
         SimulatedIngestServer writer = getReceiver(0);
         if (receiverCount == 1) {
-            // The wait for the cluster precedes the failover.
-            checkers.getFirst().permitLoss(2);
+            checkers.getFirst().permitLoss(1);
         }
 
         writer.cutOffFrom(cluster.getChunkServers());
@@ -49,6 +48,16 @@ class ServerHealthTest extends IngestFixture {
 
         assertThat(assignments).allSatisfy(names -> assertThat(names).startsWith(writerName));
         checkFootage();
+    }
+
+    @Test
+    void shortOutageOfChunkServersStartsNoTrialOnServersThatShareIt() throws Exception {
+        startRecording(3, 6, 1);
+
+        cluster.getChunkServers().forEach(SimulatedNode::pauseProcess);
+        runSeconds(4);
+
+        assertThat(assignments).isEmpty();
     }
 
     @Test

@@ -2,10 +2,13 @@ package io.leasefs.simulator.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leasefs.ingest.camera.CameraConnection.Tracks;
 import io.leasefs.protocol.wire.ChangeFeeds.Operation;
 import java.time.Duration;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StandbyProofTest extends IngestFixture {
     @Test
@@ -35,6 +38,43 @@ class StandbyProofTest extends IngestFixture {
         runSeconds(15);
 
         checkFootage();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void storesNothingWhileWriterHasEveryAudioFrame(int earlierConnectionCount) throws Exception {
+        enableAudio(earlierConnectionCount);
+
+        storesNothingWhileWriterHasEveryFrame();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void storesEveryAudioFrameThatEitherReceiverHad(int earlierConnectionCount) throws Exception {
+        enableAudio(earlierConnectionCount);
+        startRecording(2, 1, 2);
+        RandomGenerator random = cluster.getScheduler().getRandom();
+        int firstNumber = SimulatedCamera.getFrameNumber(cluster.getScheduler().getNanoTime());
+
+        for (int count = 0; count < 40; count++) {
+            int frameCount = random.nextInt(1, 30);
+            SimulatedCamera.Connection connection = getReceiver(random.nextInt(2)).getLastConnection(formatUrl(0));
+            connection.firstAudioFrameNumber = connection.nextFrameNumber + frameCount;
+            checkers.getFirst().permitRepetition(Duration.ZERO);
+            cluster.runFor(Duration.ofMillis(200L * frameCount + random.nextInt(2000, 15_000)));
+        }
+        int endNumber = SimulatedCamera.getFrameNumber(cluster.getScheduler().getNanoTime()) - GROUP_FRAME_COUNT;
+        checkFootage();
+
+        assertThat(listMissingAudioFrames(firstNumber, endNumber)).isEmpty();
+    }
+
+    /** The count selects the delays with which the two connections place the audio. */
+    private void enableAudio(int earlierConnectionCount) {
+        getCamera(0).sendsAudio = true;
+        getCamera(0).tracks = new Tracks(true, true);
+        getCamera(0).maxAudioDelayFrameCount = 2;
+        getCamera(0).connectionCount = earlierConnectionCount;
     }
 
     @Test
