@@ -11,4 +11,4 @@ As for MPEG-TS, a change of only the picture parameter set is not detected.
 
 **Cost.** 64 KiB per Matroska connection, and one more copy of its bytes; not measured.
 
-**Test.** `MatroskaParameterSetTest`.
+**Test.** `ParameterSetChangeTest`. [A later fix](stale-description-reconnected-forever.md) has replaced the reconnection.

@@ -11,4 +11,4 @@ frames up to the next connection's first key frame were lost.
 
 **Cost.** A camera that sends new sets with at least five consecutive key frames and then never again is not detected. One that changes back within five key frames is still reconnected.
 
-**Test.** `KeyFrameFilterTest.reportsInitialParameterSetsUnlessCameraRepeatsItsOwn`.
+**Test.** `ParameterSetChangeTest`. [A later fix](stale-description-reconnected-forever.md) has replaced this rule.
