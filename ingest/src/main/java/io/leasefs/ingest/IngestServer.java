@@ -52,7 +52,8 @@ public final class IngestServer {
     private static final long LINGER_NANOS = Duration.ofSeconds(10).toNanos();
 
     /** After a longer time without a response, uploads may have waited for the leader. */
-    private static final long MAX_RESPONSE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long MAX_RESPONSE_INTERVAL_NANOS =
+            Duration.ofSeconds(1).toNanos();
 
     /** The time in which the uploads find a leader that has returned. */
     private static final long UPLOAD_RECOVERY_NANOS = Duration.ofSeconds(3).toNanos();

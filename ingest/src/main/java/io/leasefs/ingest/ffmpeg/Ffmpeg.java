@@ -65,13 +65,15 @@ public final class Ffmpeg implements CameraConnector {
                     "an ingest server needs ffmpeg 5.0 or later and util-linux, but a trial of \"%s\" printed: %s"
                             .formatted(executable, Ascii.truncate(output.strip(), 300, "...")));
         }
-        return new Ffmpeg(executable, acceptsSpecifier(executable, OLD_KNOWN_AUDIO) ? OLD_KNOWN_AUDIO : NEW_KNOWN_AUDIO);
+        return new Ffmpeg(
+                executable, acceptsSpecifier(executable, OLD_KNOWN_AUDIO) ? OLD_KNOWN_AUDIO : NEW_KNOWN_AUDIO);
     }
 
     private static boolean acceptsSpecifier(String executable, String specifier) throws IOException {
         Process process = FfmpegCommand.createProcessBuilder(
                         executable,
-                        Splitter.on(' ').splitToList("-v quiet -f u8 -i pipe:0 -map " + specifier + " -c copy -f null -"))
+                        Splitter.on(' ')
+                                .splitToList("-v quiet -f u8 -i pipe:0 -map " + specifier + " -c copy -f null -"))
                 .start();
         process.getOutputStream().close();
         return process.onExit().join().exitValue() == 0;

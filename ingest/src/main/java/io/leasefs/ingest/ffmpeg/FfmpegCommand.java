@@ -82,7 +82,8 @@ final class FfmpegCommand {
 
     /** No muxer accepts audio whose parameters are unknown. MPEG-TS has them only in the frames, and RTSP in its description. */
     static boolean skipsUnknownAudio(FeedSource source, RemuxOptions options) {
-        return options.container() != IngestContainer.MATROSKA && !source.getScheme().startsWith("rtsp");
+        return options.container() != IngestContainer.MATROSKA
+                && !source.getScheme().startsWith("rtsp");
     }
 
     private static String formatVideoFilters(FeedSource source, RemuxOptions options) {

@@ -57,9 +57,9 @@ final class FfmpegConnection implements CameraConnection {
     /** Runs the child, and returns after its exit. The kernel kills the child if this thread ends earlier. */
     void runChild() {
         try {
-            outcome = copyOutput(
-                    FfmpegCommand.createProcessBuilder(executable, FfmpegCommand.listArguments(source, options, knownAudio))
-                            .start());
+            outcome = copyOutput(FfmpegCommand.createProcessBuilder(
+                            executable, FfmpegCommand.listArguments(source, options, knownAudio))
+                    .start());
         } catch (IOException | InterruptedException | RuntimeException | OutOfMemoryError error) {
             failConnection(error);
         }

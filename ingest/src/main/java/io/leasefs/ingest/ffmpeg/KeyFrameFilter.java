@@ -97,7 +97,9 @@ final class KeyFrameFilter {
             if (pid == firstVideoPid && hasOtherCodec(bytes, offset)) {
                 defect = "the camera has changed its video codec";
             }
-            ByteString addedPayloads = defect == null && startsVideoFrame(bytes, offset) ? filterFrame(input, offset, isEnd) : ByteString.EMPTY;
+            ByteString addedPayloads = defect == null && startsVideoFrame(bytes, offset)
+                    ? filterFrame(input, offset, isEnd)
+                    : ByteString.EMPTY;
             if (addedPayloads == null) {
                 break;
             }
@@ -194,12 +196,15 @@ final class KeyFrameFilter {
             if (!frame.isFinal() && !isEnd) {
                 return null;
             }
-            removedCount = hasChildInserted(header.countLeadingBytes(removedCount), frame.getLength()) ? removedCount : 0;
+            removedCount =
+                    hasChildInserted(header.countLeadingBytes(removedCount), frame.getLength()) ? removedCount : 0;
         }
         keyFrameCount++;
         List<ByteString> requiredSets = stream.table.addFrame(sets.subList(removedCount, sets.size()));
         return replaceHeader(
-                prefix, header.getLength(), header.formatNormalizedBytes(removedCount, requiredSets, MAX_PAYLOAD_BYTES));
+                prefix,
+                header.getLength(),
+                header.formatNormalizedBytes(removedCount, requiredSets, MAX_PAYLOAD_BYTES));
     }
 
     /** Only a frame's size tells the child's insertion of the initial parameter sets from the camera's return to them. */

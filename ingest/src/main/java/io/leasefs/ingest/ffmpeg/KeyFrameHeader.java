@@ -106,7 +106,8 @@ final class KeyFrameHeader {
      */
     ByteString formatNormalizedBytes(int oldSetCount, List<ByteString> newSets, int stepBytes) {
         boolean keepsSets = oldSetCount == newSets.size() && startsWithSets(newSets);
-        Stream<ByteString> addedUnits = keepsSets ? Stream.of() : newSets.stream().map(LONG_START_CODE::concat);
+        Stream<ByteString> addedUnits =
+                keepsSets ? Stream.of() : newSets.stream().map(LONG_START_CODE::concat);
         Stream<ByteString> keptUnits = units.stream()
                 .filter(unit -> !isDelimiter(unit))
                 .skip(keepsSets ? 0 : oldSetCount)
@@ -117,7 +118,8 @@ final class KeyFrameHeader {
                 units.stream().filter(this::isDelimiter).map(Unit::bytes).toList());
         int spareBytes = getLength() - delimiters.size() - rest.size();
         return delimiters
-                .concat(ByteString.copyFrom(new byte[spareBytes < 0 ? Math.floorMod(spareBytes, stepBytes) : spareBytes]))
+                .concat(ByteString.copyFrom(
+                        new byte[spareBytes < 0 ? Math.floorMod(spareBytes, stepBytes) : spareBytes]))
                 .concat(rest);
     }
 

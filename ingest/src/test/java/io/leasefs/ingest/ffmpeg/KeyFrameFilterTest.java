@@ -175,7 +175,7 @@ class KeyFrameFilterTest {
                     offset == packets.length,
                     bytes -> output.writeBytes(ByteString.copyFrom(bytes).toByteArray()));
         }
-                return output.toByteArray();
+        return output.toByteArray();
     }
 
     private static byte[] formatPackets(ByteString keyFrame) {

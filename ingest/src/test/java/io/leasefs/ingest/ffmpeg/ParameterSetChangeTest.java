@@ -100,7 +100,8 @@ class ParameterSetChangeTest extends FfmpegFixture {
     /** Like a file after a roll-over, the result has the stream's header, and starts at the frame with {@code firstIndex}. */
     private byte[] cutFile(byte[] content, boolean isMatroska, int firstIndex) throws Exception {
         if (!isMatroska) {
-            return Arrays.copyOfRange(content, Clips.findVideoFrames(content).get(firstIndex) - 2 * 188, content.length);
+            return Arrays.copyOfRange(
+                    content, Clips.findVideoFrames(content).get(firstIndex) - 2 * 188, content.length);
         }
         Path file = Files.write(directory.resolve("recording.mkv"), content);
         return Clips.runFfmpeg("-f matroska -i %s -an -c copy -bsf:v noise=amount=0:drop=lt(n\\,%d) -f matroska -"

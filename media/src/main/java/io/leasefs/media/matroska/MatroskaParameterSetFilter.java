@@ -70,8 +70,8 @@ public final class MatroskaParameterSetFilter {
         }
         boolean isH265 = format.codec().equals(TrackFormats.H265);
         int lengthBytes = format.parameterSets().lengthBytes();
-        List<ByteString> sets =
-                listSets(format.parameterSets().nalUnits().asReadOnlyByteBuffer().slice(), isH265, lengthBytes);
+        List<ByteString> sets = listSets(
+                format.parameterSets().nalUnits().asReadOnlyByteBuffer().slice(), isH265, lengthBytes);
         return new Track(header.videoTrackNumber, isH265, lengthBytes, sets, new ParameterSetTable(isH265, sets));
     }
 
@@ -119,13 +119,15 @@ public final class MatroskaParameterSetFilter {
         }
         // An access unit delimiter stays the first unit.
         int insertionIndex = frameIndex;
-        if (frame.limit() > lengthBytes && getType(frame.get(lengthBytes), track.isH265()) == (track.isH265() ? 35 : 9)) {
+        if (frame.limit() > lengthBytes
+                && getType(frame.get(lengthBytes), track.isH265()) == (track.isH265() ? 35 : 9)) {
             insertionIndex += lengthBytes + readUnitBytes(frame, lengthBytes, lengthBytes);
         }
         ByteString bytes = ByteString.copyFrom(block.duplicate());
         ByteString result = bytes.substring(0, insertionIndex);
         for (ByteString set : requiredSets) {
-            result = result.concat(ByteString.copyFrom(Longs.toByteArray(set.size()), Long.BYTES - lengthBytes, lengthBytes))
+            result = result.concat(
+                            ByteString.copyFrom(Longs.toByteArray(set.size()), Long.BYTES - lengthBytes, lengthBytes))
                     .concat(set);
         }
         return result.concat(bytes.substring(insertionIndex));

@@ -195,7 +195,10 @@ public final class IngestManager {
                 boolean isVideoExpected = status.getIsVideoExpected()
                         && (hasCurrentFeeds
                                 || member.getStatus(status.getDirectory()).getIsVideoExpected());
-                recordStatus(member, status.toBuilder().setIsVideoExpected(isVideoExpected).build(), nowNanos);
+                recordStatus(
+                        member,
+                        status.toBuilder().setIsVideoExpected(isVideoExpected).build(),
+                        nowNanos);
             }
         }
     }

@@ -139,7 +139,8 @@ final class ReceiverPlanner {
                     .setContainerValue(status.getContainerValue())
                     .setIsVideoExpected(assignment.getIsVideoExpected()
                             || assigned.stream()
-                                    .anyMatch(member -> member.getStatus(directory).getIsVideoExpected()));
+                                    .anyMatch(member ->
+                                            member.getStatus(directory).getIsVideoExpected()));
         }
         return assignment.build();
     }

@@ -208,11 +208,13 @@ public final class KeyFrameMatcher {
 
     /** Returns the offset up to which the writer has the audio. The proof of the video must have its anchor at {@code startOffset}. */
     private long findAudioEndOffset(long startOffset) {
-        // At the start of the input, the audio before the first key frame is unknown, so the mark of the second one also counts.
+        // At the start of the input, the audio before the first key frame is unknown, so the mark of the second one
+        // also counts.
         Long firstOffset = sumsByOffset.ceilingKey(startOffset);
         Long lastOffset = startOffset == 0 && firstOffset != null ? sumsByOffset.higherKey(firstOffset) : firstOffset;
         var anchorMarks = new ArrayList<Mark>();
-        for (long offset : sumsByOffset.headMap(lastOffset == null ? 0 : lastOffset, true).keySet()) {
+        for (long offset :
+                sumsByOffset.headMap(lastOffset == null ? 0 : lastOffset, true).keySet()) {
             OptionalLong digest = digestsByOffset.getOrDefault(offset, OptionalLong.empty());
             Mark mark = digest.isEmpty() ? null : writerMarksByDigest.get(digest.getAsLong());
             if (mark != null) {

@@ -44,7 +44,8 @@ final class SimulatedCamera {
     Tracks tracks = new Tracks(true, false);
 
     /** Replaces {@link #tracks} after the next connection. */
-    @Nullable Tracks nextTracks;
+    @Nullable
+    Tracks nextTracks;
 
     Duration extraSetupTime = Duration.ZERO;
 
@@ -227,7 +228,8 @@ final class SimulatedCamera {
         }
 
         private ByteString createAudioFrame() {
-            return ByteString.fromHex(ADTS_HEADER).concat(ByteString.copyFromUtf8(formatAudioLabel(nextFrameNumber - audioDelayFrameCount)));
+            return ByteString.fromHex(ADTS_HEADER)
+                    .concat(ByteString.copyFromUtf8(formatAudioLabel(nextFrameNumber - audioDelayFrameCount)));
         }
 
         private ByteString createVideoFrame(boolean isKeyFrame) {

@@ -70,7 +70,8 @@ class FailoverLossTest extends IngestFixture {
 
         assertRecording();
         assertThat(servers)
-                .allMatch(server -> server.getLastConnection(formatUrl(0)).findTracks().hasVideo());
+                .allMatch(server ->
+                        server.getLastConnection(formatUrl(0)).findTracks().hasVideo());
     }
 
     @Test

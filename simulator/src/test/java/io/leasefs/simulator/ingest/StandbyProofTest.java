@@ -58,7 +58,8 @@ class StandbyProofTest extends IngestFixture {
 
         for (int count = 0; count < 40; count++) {
             int frameCount = random.nextInt(1, 30);
-            SimulatedCamera.Connection connection = getReceiver(random.nextInt(2)).getLastConnection(formatUrl(0));
+            SimulatedCamera.Connection connection =
+                    getReceiver(random.nextInt(2)).getLastConnection(formatUrl(0));
             connection.firstAudioFrameNumber = connection.nextFrameNumber + frameCount;
             checkers.getFirst().permitRepetition(Duration.ZERO);
             cluster.runFor(Duration.ofMillis(200L * frameCount + random.nextInt(2000, 15_000)));
