@@ -16,7 +16,9 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One ffmpeg child, with a thread for its stdout and one for its stderr. A full buffer blocks the child. */
@@ -152,30 +154,38 @@ final class FfmpegConnection implements CameraConnection {
 
     /** Returns whether the child has written a byte. */
     private boolean bufferOutput(InputStream output) throws IOException, InterruptedException {
-        ByteBuffer block = ByteBuffer.allocate(READ_BYTES);
+        byte[] block = new byte[READ_BYTES];
+        int length = 0;
         var results = new ArrayList<ByteBuffer>();
         boolean hasOutput = false;
         for (boolean isEnd = false; !isEnd; results.clear()) {
-            int byteCount = output.read(block.array(), block.position(), block.remaining());
+            int byteCount = output.read(block, length, block.length - length);
             isEnd = byteCount < 0;
             hasOutput |= !isEnd;
-            block.position(block.position() + Math.max(0, byteCount)).flip();
-            if (options.container() == IngestContainer.MATROSKA) {
-                matroskaFilter.filterBytes(block, isEnd, results::add);
-            } else {
-                filter.filterBytes(block, isEnd, results::add);
-            }
+            length += Math.max(0, byteCount);
+            int finalLength = filterBytes(block, length, isEnd, results::add);
             for (ByteBuffer result : results) {
                 if (!addBytes(result)) {
                     return true;
                 }
             }
+            length -= finalLength;
+            System.arraycopy(block, finalLength, block, 0, length);
             // A filter can hold a whole key frame or cluster.
-            block = block.remaining() == block.capacity()
-                    ? ByteBuffer.allocate(2 * block.capacity()).put(block)
-                    : block.compact();
+            block = length == block.length ? Arrays.copyOf(block, 2 * length) : block;
         }
         return hasOutput;
+    }
+
+    /** Returns the number of consumed bytes. */
+    private int filterBytes(byte[] block, int length, boolean isEnd, Consumer<ByteBuffer> output)
+            throws InterruptedException {
+        if (options.container() != IngestContainer.MATROSKA) {
+            return filter.filterBytes(block, length, isEnd, output);
+        }
+        ByteBuffer input = ByteBuffer.wrap(block, 0, length);
+        matroskaFilter.filterBytes(input, isEnd, output);
+        return input.position();
     }
 
     private void readLog(Process process, FfmpegLog log, CompletableFuture<Boolean> areOptionsSuitable) {

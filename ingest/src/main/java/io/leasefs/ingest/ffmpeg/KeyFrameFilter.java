@@ -86,19 +86,19 @@ final class KeyFrameFilter {
     }
 
     /**
-     * Passes the filtered form of a prefix of {@code input} to {@code output}. The next call must start with the remaining bytes.
-     * {@code input} wraps a whole array, which this changes.
+     * Passes the filtered form of a prefix of {@code bytes} to {@code output}, and returns the length of that prefix, which it
+     * overwrites. The next call must start with the remaining bytes.
      */
-    void filterBytes(ByteBuffer input, boolean isEnd, Consumer<ByteBuffer> output) throws InterruptedException {
-        byte[] bytes = input.array();
-        int offset = input.position();
-        for (; offset + PACKET_BYTES <= input.limit(); offset += PACKET_BYTES) {
+    int filterBytes(byte[] bytes, int length, boolean isEnd, Consumer<ByteBuffer> output) throws InterruptedException {
+        int passedBytes = 0;
+        int offset = 0;
+        for (; offset + PACKET_BYTES <= length; offset += PACKET_BYTES) {
             int pid = getPid(bytes, offset);
             if (pid == firstVideoPid && hasOtherCodec(bytes, offset)) {
                 defect = "the camera has changed its video codec";
             }
             ByteString addedPayloads = defect == null && startsVideoFrame(bytes, offset)
-                    ? filterFrame(input, offset, isEnd)
+                    ? filterFrame(bytes, length, offset, isEnd)
                     : ByteString.EMPTY;
             if (addedPayloads == null) {
                 break;
@@ -110,17 +110,15 @@ final class KeyFrameFilter {
             int counter = bytes[offset + 3] + stream.addedPacketCount;
             bytes[offset + 3] = (byte) ((bytes[offset + 3] & 0xF0) | (counter & 0x0F));
             if (!addedPayloads.isEmpty()) {
-                passBytes(input, offset + PACKET_BYTES, output);
+                output.accept(ByteBuffer.wrap(bytes, passedBytes, offset + PACKET_BYTES - passedBytes));
+                passedBytes = offset + PACKET_BYTES;
                 output.accept(formatPackets(pid, counter, addedPayloads));
                 stream.addedPacketCount += addedPayloads.size() / MAX_PAYLOAD_BYTES;
             }
         }
-        passBytes(input, isEnd ? input.limit() : offset, output);
-    }
-
-    private static void passBytes(ByteBuffer input, int endOffset, Consumer<ByteBuffer> output) {
-        output.accept(input.slice(input.position(), endOffset - input.position()));
-        input.position(endOffset);
+        int finalLength = isEnd ? length : offset;
+        output.accept(ByteBuffer.wrap(bytes, passedBytes, finalLength - passedBytes));
+        return finalLength;
     }
 
     private static ByteBuffer formatPackets(int pid, int previousCounter, ByteString payloads) {
@@ -153,19 +151,20 @@ final class KeyFrameFilter {
     }
 
     /** Returns the payloads of the packets that must follow the frame's first one, or null if more input is needed. */
-    private @Nullable ByteString filterFrame(ByteBuffer input, int offset, boolean isEnd) throws InterruptedException {
-        int pid = getPid(input.array(), offset);
-        boolean isKeyFrame = hasRandomAccessIndicator(input.array(), offset);
+    private @Nullable ByteString filterFrame(byte[] bytes, int length, int offset, boolean isEnd)
+            throws InterruptedException {
+        int pid = getPid(bytes, offset);
+        boolean isKeyFrame = hasRandomAccessIndicator(bytes, offset);
         VideoStream stream = streamsByPid.get(pid);
         if (stream == null ? !isKeyFrame : !stream.codec.needsParameterSets()) {
             keyFrameCount += isKeyFrame ? 1 : 0;
             return ByteString.EMPTY;
         }
         Codec codec = stream == null ? Codec.UNKNOWN : stream.codec;
-        FramePrefix prefix = findPrefix(input, offset, PACKET_BYTES);
+        FramePrefix prefix = findPrefix(bytes, length, offset, PACKET_BYTES);
         KeyFrameHeader header = KeyFrameHeader.parseHeader(prefix.copyBytes(), codec);
         if (header == null) {
-            prefix = findPrefix(input, offset, MAX_HEADER_BYTES);
+            prefix = findPrefix(bytes, length, offset, MAX_HEADER_BYTES);
             header = KeyFrameHeader.parseHeader(prefix.copyBytes(), codec);
         }
         if (header == null) {
@@ -192,7 +191,7 @@ final class KeyFrameFilter {
         List<ByteString> leadingSets = sets.subList(0, removedCount);
         if (!stream.table.getSets().containsAll(leadingSets)
                 && !stream.table.areSuperseded(leadingSets, sets.subList(removedCount, sets.size()))) {
-            FramePrefix frame = findPrefix(input, offset, MAX_FRAME_BYTES);
+            FramePrefix frame = findPrefix(bytes, length, offset, MAX_FRAME_BYTES);
             if (!frame.isFinal() && !isEnd) {
                 return null;
             }
@@ -226,7 +225,9 @@ final class KeyFrameFilter {
                 .asReadOnlyByteBuffer();
         ByteString addedPayloads = null;
         for (ByteBuffer payload : prefix.payloads()) {
-            newBytes.get(payload.array(), payload.position(), payload.remaining());
+            int byteCount = payload.remaining();
+            payload.put(newBytes.slice(newBytes.position(), byteCount));
+            newBytes.position(newBytes.position() + byteCount);
             if (addedPayloads == null) {
                 addedPayloads = ByteString.copyFrom(newBytes, newHeader.size() - oldHeaderBytes);
             }
@@ -234,14 +235,13 @@ final class KeyFrameFilter {
         return requireNonNull(addedPayloads);
     }
 
-    /** Searches {@code maxBytes} of {@code input} from the frame's first packet on. */
-    private static FramePrefix findPrefix(ByteBuffer input, int startOffset, int maxBytes) {
-        byte[] bytes = input.array();
+    /** Searches {@code maxBytes} of {@code bytes} from the frame's first packet on. */
+    private static FramePrefix findPrefix(byte[] bytes, int length, int startOffset, int maxBytes) {
         int pid = getPid(bytes, startOffset);
         var payloads = new ArrayList<ByteBuffer>();
         for (int offset = startOffset; offset + PACKET_BYTES <= startOffset + maxBytes; offset += PACKET_BYTES) {
             int endOffset = offset + PACKET_BYTES;
-            if (endOffset > input.limit()) {
+            if (endOffset > length) {
                 return new FramePrefix(payloads, false);
             }
             if (getPid(bytes, offset) != pid) {

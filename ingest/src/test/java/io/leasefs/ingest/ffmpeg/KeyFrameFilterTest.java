@@ -117,7 +117,8 @@ class KeyFrameFilterTest {
             sizes.addSize(100_000);
             byte[] packets = formatPackets(
                     DELIMITER.concat(ByteString.fromHex("0000000167%c10000000168ce0000016588".formatted(setName))));
-            filter.filterBytes(ByteBuffer.wrap(packets), false, _ -> {});
+            assertThat(filter.filterBytes(packets, packets.length, false, _ -> {}))
+                    .isEqualTo(packets.length);
         }
 
         assertThat(filter.findDefect()).isEqualTo("the camera has changed its parameter sets");
@@ -165,15 +166,20 @@ class KeyFrameFilterTest {
     private byte[] filterInPieces(byte[] packets) throws InterruptedException {
         var filter = new KeyFrameFilter(sizes);
         var output = new ByteArrayOutputStream();
-        ByteBuffer block = ByteBuffer.allocate(packets.length);
-        for (int offset = 0; offset < packets.length; block.compact()) {
+        byte[] block = new byte[packets.length];
+        int length = 0;
+        for (int offset = 0; offset < packets.length; ) {
             int byteCount = Math.min(packets.length - offset, random.nextInt(1, 500));
-            block.put(packets, offset, byteCount).flip();
+            System.arraycopy(packets, offset, block, length, byteCount);
             offset += byteCount;
-            filter.filterBytes(
+            length += byteCount;
+            int finalLength = filter.filterBytes(
                     block,
+                    length,
                     offset == packets.length,
                     bytes -> output.writeBytes(ByteString.copyFrom(bytes).toByteArray()));
+            length -= finalLength;
+            System.arraycopy(block, finalLength, block, 0, length);
         }
         return output.toByteArray();
     }
