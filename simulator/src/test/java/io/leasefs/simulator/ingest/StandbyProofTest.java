@@ -45,7 +45,7 @@ class StandbyProofTest extends IngestFixture {
     void storesNothingWhileWriterHasEveryAudioFrame(int earlierConnectionCount) throws Exception {
         enableAudio(earlierConnectionCount);
 
-        storesNothingWhileWriterHasEveryFrame();
+        assertSecondReceiverStoresNothing();
     }
 
     @ParameterizedTest
@@ -80,6 +80,10 @@ class StandbyProofTest extends IngestFixture {
 
     @Test
     void storesNothingWhileWriterHasEveryFrame() throws Exception {
+        assertSecondReceiverStoresNothing();
+    }
+
+    private void assertSecondReceiverStoresNothing() throws Exception {
         startRecording(2, 1, 1);
 
         changeFeed(Operation.UPDATE, createChange(0).setReceiverCount(2));
