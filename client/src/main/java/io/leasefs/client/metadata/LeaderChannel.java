@@ -1,5 +1,6 @@
 package io.leasefs.client.metadata;
 
+import java.util.ArrayList;
 import com.google.common.primitives.Longs;
 import io.leasefs.client.runtime.Failures;
 import io.leasefs.protocol.Memberships;
@@ -48,6 +49,10 @@ final class LeaderChannel implements MetadataPeer.Listener {
     private static final long MAX_RECONNECT_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long RENEWAL_PROBE_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long HANDSHAKE_GRACE_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** A call to a slow leader with many clients waits for others to share its packet, for less than TCP delays an acknowledgement. */
+    private static final long HOLD_NANOS = Duration.ofMillis(25).toNanos();
+
     private static final int MAX_CALL_COUNT = 1 << 18;
     private static final int MAX_PEER_COUNT = 32;
 
@@ -58,6 +63,7 @@ final class LeaderChannel implements MetadataPeer.Listener {
     private final Map<String, MetadataPeer> peers = new LinkedHashMap<>();
     private final Set<MetadataCall> calls = new LinkedHashSet<>();
     private final Map<Long, MetadataCall> callsInFlight = new HashMap<>();
+    private final List<MetadataCall> heldCalls = new ArrayList<>();
     private final List<String> configuredAddresses;
     private final MembershipWatcher membershipWatcher;
     private final ProbeDelay probeDelay = new ProbeDelay();
@@ -121,11 +127,26 @@ final class LeaderChannel implements MetadataPeer.Listener {
         if (tickTimer == null) {
             tickTimer = loop.schedule(TICK_NANOS, this::handleTick);
         }
-        if (leader != null) {
-            sendCall(leader, call);
-        } else {
+        if (leader == null) {
             probePeers(call);
+        } else if (!heldCalls.isEmpty()) {
+            heldCalls.add(call);
+        } else if (getRequestedIntervalNanos() > 0 && probeDelay.isLeaderSlow(loop.getNanoTime())) {
+            heldCalls.add(call);
+            loop.schedule(HOLD_NANOS, this::sendHeldCalls);
+        } else {
+            sendCall(leader, call);
         }
+    }
+
+    /** A tick or a new leader may have sent them. */
+    private void sendHeldCalls() {
+        for (MetadataCall call : heldCalls) {
+            if (leader != null && call.attemptCount == 0 && calls.contains(call)) {
+                sendCall(leader, call);
+            }
+        }
+        heldCalls.clear();
     }
 
     /**
@@ -461,9 +482,10 @@ final class LeaderChannel implements MetadataPeer.Listener {
         long delayNanos = call.isRenewal()
                 ? Math.min(RENEWAL_PROBE_DELAY_NANOS, renewalIntervalNanos / 4)
                 : probeDelay.getNanos(loop.getNanoTime());
-        return leader == null
-                || (overdueNanos >= delayNanos
-                        && (overdueNanos >= getRequestedIntervalNanos() || !isElectionAnnounced()));
+        if (leader == null || overdueNanos < delayNanos) {
+            return leader == null;
+        }
+        return Math.min(overdueNanos, clock.getNanos() - leaderFoundNanos) >= getRequestedIntervalNanos() || !isElectionAnnounced();
     }
 
     private boolean isElectionAnnounced() {

@@ -28,6 +28,11 @@ final class ProbeDelay {
         return nowNanos < expiryNanos ? delayNanos : MIN_NANOS;
     }
 
+    /** Returns whether a recent response has taken over half of {@link #MIN_NANOS}. */
+    boolean isLeaderSlow(long nowNanos) {
+        return getNanos(nowNanos) > MIN_NANOS;
+    }
+
     /** Returns the time between two pings of a leader that answers them, while a call has waited for {@code waitNanos}. */
     long getPingIntervalNanos(long waitNanos, long nowNanos) {
         return Longs.constrainToRange(waitNanos / 2, getNanos(nowNanos), MAX_NANOS);

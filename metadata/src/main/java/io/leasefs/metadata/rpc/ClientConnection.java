@@ -1,5 +1,6 @@
 package io.leasefs.metadata.rpc;
 
+import io.leasefs.protocol.Memberships;
 import io.leasefs.metadata.log.EditLog;
 import io.leasefs.metadata.log.Responses;
 import io.leasefs.protocol.Protocols;
@@ -146,9 +147,12 @@ public final class ClientConnection implements ConnectionListener<MetadataReques
                 .build());
     }
 
-    /** Sends nothing before the first response, which a connection for a single call would take it for. */
+    /**
+     * Sends nothing before the first response, which a connection for a single call would take it for. Each new leader logs the
+     * same members again, and announcing that would double the packets of a failover.
+     */
     void announceMembership(Membership membership) {
-        if (!announcedMembership.equals(Membership.getDefaultInstance()) && !announcedMembership.equals(membership)) {
+        if (!announcedMembership.equals(Membership.getDefaultInstance()) && !Memberships.listAddresses(announcedMembership).equals(Memberships.listAddresses(membership))) {
             announcedMembership = membership;
             connection.send(MetadataResponse.newBuilder()
                     .setCallId(Protocols.MEMBERSHIP_CALL_ID)

@@ -10,8 +10,9 @@ class ProposalQueueTest {
     @Test
     void sessionsTakeTurnsAndKeepTheirOrder() {
         var queue = new ProposalQueue<String>();
-        List.of("a1", "a2", "a3", "a4").forEach(name -> queue.addProposal(1, name));
-        List.of("b1", "b2").forEach(name -> queue.addProposal(2, name));
+        List.of("a1", "a2", "a3", "a4", "a5", "a6").forEach(name -> queue.addProposal(1, name));
+        List.of("b1", "b2", "b3", "b4", "b5").forEach(name -> queue.addProposal(2, name));
+        List.of("c1", "c2").forEach(name -> queue.addProposal(3, name));
         List.of("leader1", "leader2").forEach(name -> queue.addProposal(ProposalQueue.LEADER_SESSION_ID, name));
 
         List<String> names = new ArrayList<>();
@@ -19,6 +20,6 @@ class ProposalQueueTest {
             names.add(queue.removeProposal());
         }
 
-        assertThat(names).containsExactly("leader1", "a1", "leader2", "b1", "a2", "b2", "a3", "a4");
+        assertThat(names).containsExactly("leader1", "a1", "leader2", "b1", "c1", "c2", "a2", "b2", "b3", "b4", "b5", "a3", "a4", "a5", "a6");
     }
 }

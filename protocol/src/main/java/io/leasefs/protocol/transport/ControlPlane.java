@@ -141,6 +141,9 @@ final class ControlPlane implements AutoCloseable {
     <Q extends Message, R extends Message> Connection<Q> connect(
             Protocol<Q, R> protocol, String address, NettyEventLoop loop, ConnectionListener<R> listener) {
         NettyChannelBuilder builder = createChannelBuilder(address, loop.getIoLoop());
+        if (protocol.admitsClients()) {
+            builder.channelFactory(() -> Sockets.delayAcknowledgements(createClientChannel()));
+        }
         Sockets.setDeliveryTimeout(
                 builder::withOption,
                 protocol.admitsClients() ? CLIENT_DELIVERY_TIMEOUT_MILLIS : NODE_DELIVERY_TIMEOUT_MILLIS);

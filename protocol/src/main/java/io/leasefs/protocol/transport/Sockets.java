@@ -1,5 +1,7 @@
 package io.leasefs.protocol.transport;
 
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -128,6 +130,25 @@ final class Sockets {
             } catch (ChannelException error) {
                 // Linux has the option from 6.15 on.
             }
+        }
+        return channel;
+    }
+
+    /**
+     * Lets the acknowledgement of a response wait up to 40 ms for the next request, and returns {@code channel}. Linux sends it at once,
+     * in a packet of its own, if the previous response was not followed by a request.
+     */
+    static SocketChannel delayAcknowledgements(SocketChannel channel) {
+        if (channel instanceof EpollSocketChannel epollChannel) {
+            channel.pipeline().addFirst(new ChannelOutboundHandlerAdapter() {
+                @Override
+                public void flush(ChannelHandlerContext context) {
+                    if (channel.isActive()) {
+                        epollChannel.config().setTcpQuickAck(false);
+                    }
+                    context.flush();
+                }
+            });
         }
         return channel;
     }

@@ -74,9 +74,7 @@ final class CongestionMonitor {
                         .setTerm(term)
                         .setTimeoutMillis(timeoutMillis);
             }
-            memberAddresses.stream()
-                    .filter(peer -> !peer.equals(address))
-                    .forEach(peer -> transport.sendNotice(peer, request.build()));
+            sendNotices(memberAddresses, request.build());
         }
         if (hasChanged && timeoutMillis > 0) {
             logger.info(
@@ -85,7 +83,7 @@ final class CongestionMonitor {
                     timeoutMillis);
         }
         if (!isLeader && isLeaderAwaited()) {
-            probeSilentLeader(nowMillis);
+            probeSilentLeader(memberAddresses, nowMillis);
         }
     }
 
@@ -120,8 +118,8 @@ final class CongestionMonitor {
                         < current.timeoutMillis();
     }
 
-    /** The host of a killed leader refuses the connection, which a congested one never does. */
-    private void probeSilentLeader(long nowMillis) {
+    /** The host of a killed leader refuses the connection, which a congested one never does. The refusal can be lost, so the first follower that gets it tells the others. */
+    private void probeSilentLeader(List<String> memberAddresses, long nowMillis) {
         Notice current = notice;
         if (!probe.isDone()
                 || current.equals(Notice.NONE)
@@ -134,8 +132,15 @@ final class CongestionMonitor {
                     ? !response.getIsLeader()
                     : Status.fromThrowable(error).getCode() == Status.Code.UNAVAILABLE) {
                 cancelNotice(current.term());
+                ProbeRequest.Builder request = ProbeRequest.newBuilder();
+                request.getCongestionBuilder().setLeaderAddress(current.leaderAddress()).setTerm(current.term());
+                sendNotices(memberAddresses, request.build());
             }
         });
+    }
+
+    private void sendNotices(List<String> memberAddresses, ProbeRequest request) {
+        memberAddresses.stream().filter(peer -> !peer.equals(address)).forEach(peer -> transport.sendNotice(peer, request));
     }
 
     private long getResponseAgeMillis(List<String> memberAddresses) {
