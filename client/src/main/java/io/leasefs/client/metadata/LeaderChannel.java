@@ -1,6 +1,5 @@
 package io.leasefs.client.metadata;
 
-import java.util.ArrayList;
 import com.google.common.primitives.Longs;
 import io.leasefs.client.runtime.Failures;
 import io.leasefs.protocol.Memberships;
@@ -16,6 +15,7 @@ import io.leasefs.protocol.wire.Failure;
 import io.leasefs.protocol.wire.Membership;
 import io.leasefs.protocol.wire.MetadataResponse;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -164,6 +164,11 @@ final class LeaderChannel implements MetadataPeer.Listener {
                     .findFirst()
                     .ifPresent(peer -> peer.sendPing(++lastCallId, 0));
         }
+    }
+
+    /** Leaves the connections unchecked until the next renewal. */
+    void recordSkippedRenewal() {
+        membershipWatcher.recordCall();
     }
 
     /** Any thread may call it. */
@@ -485,7 +490,8 @@ final class LeaderChannel implements MetadataPeer.Listener {
         if (leader == null || overdueNanos < delayNanos) {
             return leader == null;
         }
-        return Math.min(overdueNanos, clock.getNanos() - leaderFoundNanos) >= getRequestedIntervalNanos() || !isElectionAnnounced();
+        return Math.min(overdueNanos, clock.getNanos() - leaderFoundNanos) >= getRequestedIntervalNanos()
+                || !isElectionAnnounced();
     }
 
     private boolean isElectionAnnounced() {

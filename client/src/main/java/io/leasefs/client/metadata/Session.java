@@ -22,9 +22,13 @@ import java.util.function.Consumer;
 /**
  * One session at the metadata servers. It numbers edits, so that each takes effect once however often it is retried,
  * and renews itself, which keeps its leases. Confined to the metadata loop, except for its public methods.
+ *
+ * <p>While chunk servers renew the session at a leader with many clients, it skips two of three renewals, and an answered edit
+ * counts as one. A quarter of the lease timeout remains even if their reports end at once.
  */
 public final class Session {
     private static final int RENEWALS_PER_LEASE_TIMEOUT = 4;
+    private static final int MAX_SKIPPED_INTERVAL_COUNT = RENEWALS_PER_LEASE_TIMEOUT - 2;
     private static final int MAX_QUEUED_EDIT_COUNT = 1 << 18;
     private static final int MAX_IDLE_RESPONSE_COUNT = 64;
 
@@ -52,6 +56,11 @@ public final class Session {
     private long firstRecordedRequestId = 1;
 
     private EventLoop.Timer renewalTimer;
+    private boolean isRenewedByReports;
+
+    /** The start of the latest renewal or edit that the leader has answered. */
+    private long confirmedStartNanos = Long.MIN_VALUE;
+
     private boolean hasAddedChunks;
     private boolean isAdmitting;
     private boolean isClosed;
@@ -191,7 +200,11 @@ public final class Session {
                 lateResultHandler.accept(response);
             };
         }
+        long startNanos = loop.getNanoTime();
         call.result.whenComplete((response, error) -> {
+            if (error == null && !response.hasFailure()) {
+                confirmedStartNanos = Math.max(confirmedStartNanos, startNanos);
+            }
             // The leader must keep the recorded result while the channel still retries the edit.
             if (error == null || lateResultHandler == null || !call.isPossiblyApplied()) {
                 finishEdit(requestId);
@@ -242,6 +255,14 @@ public final class Session {
             return;
         }
         requestIdAtLastRenewal = lastRequestId;
+        long startNanos = loop.getNanoTime();
+        if (isRenewedByReports
+                && startNanos - confirmedStartNanos <= MAX_SKIPPED_INTERVAL_COUNT * getRenewalIntervalNanos(grant)) {
+            channel.recordSkippedRenewal();
+            renewalTimer = scheduleRenewal();
+            keepStandbyConnections();
+            return;
+        }
         var call = new MetadataCall(
                 MetadataRequest.newBuilder().setToken(token.revealBytes()).setRenewSessionId(grant.getSessionId()),
                 MetadataCall.NO_TIMEOUT,
@@ -249,11 +270,20 @@ public final class Session {
         call.result.whenComplete((response, error) -> {
             if (!isClosed && (error != null || !detectExpiry(response)) && !isExpired) {
                 renewalTimer = scheduleRenewal();
-                if (error == null && hasAddedChunks && writerCount.get() > 0) {
-                    channel.keepStandbyConnections();
+                isRenewedByReports =
+                        error == null && response.getIsRenewedByReports() && response.getPingIntervalMillis() > 0;
+                if (error == null) {
+                    confirmedStartNanos = Math.max(confirmedStartNanos, startNanos);
+                    keepStandbyConnections();
                 }
             }
         });
         channel.startCall(call);
+    }
+
+    private void keepStandbyConnections() {
+        if (hasAddedChunks && writerCount.get() > 0) {
+            channel.keepStandbyConnections();
+        }
     }
 }

@@ -93,6 +93,25 @@ class PingIntervalTest {
         assertThat(leader.requestCount).isBetween(5, 15);
     }
 
+    @Test
+    void callsToSlowLeaderWaitForEachOther() {
+        leader.host.pauseProcess();
+        startCall();
+        scheduler.runFor(Duration.ofMillis(200));
+        leader.host.resumeProcess();
+        scheduler.runFor(Duration.ofMillis(100));
+        leader.requestCount = 0;
+
+        CompletableFuture<MetadataResponse> firstCall = startCall();
+        scheduler.runFor(Duration.ofMillis(20));
+        CompletableFuture<MetadataResponse> secondCall = startCall();
+        assertThat(leader.requestCount).isZero();
+        scheduler.runFor(Duration.ofMillis(15));
+
+        assertThat(List.of(firstCall, secondCall)).allMatch(CompletableFuture::isDone);
+        assertThat(leader.requestCount).isEqualTo(2);
+    }
+
     private CompletableFuture<MetadataResponse> startCall() {
         var call = new MetadataCall(
                 MetadataRequest.newBuilder().setCloseSessionId(1), MetadataCall.NO_TIMEOUT, new CompletableFuture<>());

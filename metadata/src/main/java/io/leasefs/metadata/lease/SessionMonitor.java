@@ -7,6 +7,7 @@ import io.leasefs.metadata.namespace.SessionTable;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.protocol.runtime.Connection;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.time.Duration;
@@ -54,6 +55,9 @@ public final class SessionMonitor {
     /** The connection of each session's last request. */
     private final Long2ObjectOpenHashMap<Connection<?>> connectionsBySessionId = new Long2ObjectOpenHashMap<>();
 
+    /** The clock reading at which a chunk server last renewed each session. */
+    private final Long2LongOpenHashMap reportNanosBySessionId = new Long2LongOpenHashMap();
+
     private final Predicate<Connection<?>> wasThrottled;
     private long renewalTickNanos;
     private long expiryStartNanos;
@@ -83,6 +87,19 @@ public final class SessionMonitor {
         }
         searchingSessionIds.remove(sessionId);
         renewSession(sessionId);
+    }
+
+    /** Renews a session whose writer a chunk server has heard from. */
+    public void recordReport(long sessionId) {
+        if (sessions.hasSession(sessionId)) {
+            reportNanosBySessionId.put(sessionId, clock.getNanos());
+        }
+        renewSession(sessionId);
+    }
+
+    /** Returns whether chunk servers renew this session at least as often as its client does. */
+    public boolean isRenewedByReports(long sessionId) {
+        return reportNanosBySessionId.getOrDefault(sessionId, Long.MIN_VALUE) > clock.getNanos() - timeoutNanos / 4;
     }
 
     /** Returns whether {@link #renewSession} has run for this session since the clock last advanced. */
@@ -150,6 +167,7 @@ public final class SessionMonitor {
             long sessionId = deadlinesBySessionId.firstLongKey();
             deadlinesBySessionId.removeFirstLong();
             searchingSessionIds.remove(sessionId);
+            reportNanosBySessionId.remove(sessionId);
             Connection<?> connection = connectionsBySessionId.remove(sessionId);
             if (connection != null && wasThrottled.test(connection)) {
                 recordRequest(sessionId, connection);

@@ -1,8 +1,8 @@
 package io.leasefs.metadata.rpc;
 
-import io.leasefs.protocol.Memberships;
 import io.leasefs.metadata.log.EditLog;
 import io.leasefs.metadata.log.Responses;
+import io.leasefs.protocol.Memberships;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.Connection;
@@ -152,7 +152,8 @@ public final class ClientConnection implements ConnectionListener<MetadataReques
      * same members again, and announcing that would double the packets of a failover.
      */
     void announceMembership(Membership membership) {
-        if (!announcedMembership.equals(Membership.getDefaultInstance()) && !Memberships.listAddresses(announcedMembership).equals(Memberships.listAddresses(membership))) {
+        if (!announcedMembership.equals(Membership.getDefaultInstance())
+                && !Memberships.listAddresses(announcedMembership).equals(Memberships.listAddresses(membership))) {
             announcedMembership = membership;
             connection.send(MetadataResponse.newBuilder()
                     .setCallId(Protocols.MEMBERSHIP_CALL_ID)

@@ -135,6 +135,13 @@ public final class Leader implements LeaderContext {
         if (request.hasAllocate()) {
             allocations.addAllocation(
                     request.getAllocate(), () -> serveRequest(connection, request, callback), callback);
+        } else if (request.hasRenewSessionId() && sessionMonitor.isRenewedByReports(request.getRenewSessionId())) {
+            serveRequest(
+                    connection,
+                    request,
+                    response -> callback.accept(response.toBuilder()
+                            .setIsRenewedByReports(!response.hasFailure())
+                            .build()));
         } else {
             serveRequest(connection, request, callback);
         }
@@ -260,7 +267,7 @@ public final class Leader implements LeaderContext {
         }
         FileInode file = state.getNamespace().findFile(lease.getFileId());
         if (file != null && file.epoch() == lease.getEpoch()) {
-            sessionMonitor.renewSession(sessionId);
+            sessionMonitor.recordReport(sessionId);
         }
     }
 

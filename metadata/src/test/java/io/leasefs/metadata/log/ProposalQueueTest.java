@@ -20,6 +20,9 @@ class ProposalQueueTest {
             names.add(queue.removeProposal());
         }
 
-        assertThat(names).containsExactly("leader1", "a1", "leader2", "b1", "c1", "c2", "a2", "b2", "b3", "b4", "b5", "a3", "a4", "a5", "a6");
+        assertThat(names)
+                .containsExactly(
+                        "leader1", "a1", "leader2", "b1", "c1", "c2", "a2", "b2", "b3", "b4", "b5", "a3", "a4", "a5",
+                        "a6");
     }
 }

@@ -133,14 +133,18 @@ final class CongestionMonitor {
                     : Status.fromThrowable(error).getCode() == Status.Code.UNAVAILABLE) {
                 cancelNotice(current.term());
                 ProbeRequest.Builder request = ProbeRequest.newBuilder();
-                request.getCongestionBuilder().setLeaderAddress(current.leaderAddress()).setTerm(current.term());
+                request.getCongestionBuilder()
+                        .setLeaderAddress(current.leaderAddress())
+                        .setTerm(current.term());
                 sendNotices(memberAddresses, request.build());
             }
         });
     }
 
     private void sendNotices(List<String> memberAddresses, ProbeRequest request) {
-        memberAddresses.stream().filter(peer -> !peer.equals(address)).forEach(peer -> transport.sendNotice(peer, request));
+        memberAddresses.stream()
+                .filter(peer -> !peer.equals(address))
+                .forEach(peer -> transport.sendNotice(peer, request));
     }
 
     private long getResponseAgeMillis(List<String> memberAddresses) {

@@ -46,15 +46,17 @@ final class CongestedLeaderTest {
     }
 
     @Test
-    void isNotAwaitedOnceItsPortIsClosed() throws IOException {
+    void isNotAwaitedOnceOneFollowerFindsItsPortClosed() throws IOException {
         try (var group = new TestGroup(directory, 3, TestGroup.NO_IMAGES)) {
             TestMember leader = startBurst(group, 9000);
 
+            group.getOtherMembers(leader).forEach(member -> member.stateMachine.burstConnectionCount = 0);
+            group.getOtherMembers(leader).getFirst().isCutOffFrom = leader::equals;
             leader.stop();
             var silence = Stopwatch.createStarted();
             waitUntil(
-                    "a follower stops waiting",
-                    () -> group.getOtherMembers(leader).stream().anyMatch(member -> !member.isLeaderAwaited()));
+                    "both followers stop waiting",
+                    () -> group.getOtherMembers(leader).stream().noneMatch(TestMember::isLeaderAwaited));
 
             assertThat(silence.elapsed()).isLessThan(Duration.ofMillis(CongestionDetector.MAX_TIMEOUT_MILLIS * 3 / 4));
             group.commitEntries(1);

@@ -49,6 +49,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import org.apache.commons.io.FileUtils;
 
 /** A real member on a loopback port, with a disk and a network that a test can break. It can be restarted. */
@@ -59,6 +60,10 @@ final class TestMember implements StorageDevice {
     volatile ListStateMachine stateMachine = new ListStateMachine();
     volatile Throwable fatalError;
     volatile boolean isIsolated;
+
+    /** Selects the members to which this member's requests time out. */
+    volatile Predicate<TestMember> isCutOffFrom = _ -> false;
+
     /** Selects, by receiver and body, the requests of this member that fail without any effect. */
     volatile BiPredicate<TestMember, Message> dropsRequest = (_, _) -> false;
 
@@ -356,7 +361,10 @@ final class TestMember implements StorageDevice {
                         .withDeadline(options.getDeadline().offset(-responseDelayMillis, TimeUnit.MILLISECONDS));
             }
             ClientCall<Q, R> call = channel.newCall(
-                    method, isIsolated || peer.isIsolated ? options.withDeadlineAfter(-1, TimeUnit.SECONDS) : options);
+                    method,
+                    isIsolated || peer.isIsolated || isCutOffFrom.test(peer)
+                            ? options.withDeadlineAfter(-1, TimeUnit.SECONDS)
+                            : options);
             return new SimpleForwardingClientCall<>(call) {
                 private volatile Message request;
 
