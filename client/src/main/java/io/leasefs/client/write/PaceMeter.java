@@ -153,6 +153,9 @@ final class PaceMeter {
         boolean hasBulkPace = hasWritten() && pace.getKind() == StreamPace.Kind.BULK;
         request.setIsNewLoad(!isExemptFromOverload() && !continuesFeed)
                 .setIsBulk(isUnpublished() || (hasBulkPace && !isRecording() && !maySucceedFeed));
+        if (role.kind() == WriterRole.Kind.LIVE_INPUT && hasFeedRate()) {
+            request.setUnnamedInputBytesPerSecond((int) Math.min(bytesPerSecond, Protocols.MAX_FEED_BYTES_PER_SECOND));
+        }
     }
 
     /** A file needs its first chunk before the flush with which it takes an entry. It may be opened before its predecessor ends. */

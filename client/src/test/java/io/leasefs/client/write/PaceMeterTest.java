@@ -135,6 +135,7 @@ class PaceMeterTest {
 
         assertThat(meter.getPace().getKind()).isEqualTo(Kind.FEED);
         assertThat(describeLoad().getIsBulk()).isFalse();
+        assertThat(describeLoad().getUnnamedInputBytesPerSecond()).isEqualTo(blockBytes * 1000 / intervalMillis);
     }
 
     @ParameterizedTest

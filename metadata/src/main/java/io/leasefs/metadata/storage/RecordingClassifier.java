@@ -24,13 +24,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecordingClassifier {
     /** A feed counts for this long after its last write, which outlasts a stall. */
-    private static final long FEED_MEMORY_NANOS = Duration.ofMinutes(10).toNanos();
+    static final long FEED_MEMORY_NANOS = Duration.ofMinutes(10).toNanos();
 
     /** A new leader has seen no manifest yet, so for this long it takes every segment for a camera's. */
     private static final long MANIFEST_DISCOVERY_NANOS = Duration.ofSeconds(30).toNanos();
 
     /** A camera replaces its manifest after each segment. This allows two for each of 16 renditions that share a manifest. */
-    private static final int MAX_SEGMENTS_PER_MANIFEST = 32;
+    static final int MAX_SEGMENTS_PER_MANIFEST = 32;
 
     private static final long MAX_SEGMENT_BYTES = 64 << 20;
     private static final int MAX_DIRECTORY_COUNT = 1 << 18;
@@ -60,6 +60,7 @@ final class RecordingClassifier {
 
     private final MetadataState state;
     private final long startNanos;
+    private final FirstSegments firstSegments;
 
     /** The oldest first. */
     private final Long2ObjectLinkedOpenHashMap<ManifestReplacement> replacementsByDirectoryId =
@@ -70,6 +71,7 @@ final class RecordingClassifier {
     RecordingClassifier(MetadataState state, long nowNanos) {
         this.state = state;
         this.startNanos = nowNanos;
+        this.firstSegments = new FirstSegments(state.getNamespace());
     }
 
     void recordFeedActivity(long nowNanos) {
@@ -94,9 +96,38 @@ final class RecordingClassifier {
             recordManifest(FilePath.parse(publication.getPath()), nowNanos);
             isRecording = true;
         } else {
-            isRecording = (request.getIsBulk() || request.getIsNewLoad()) && isLiveSegment(file, publication, nowNanos);
+            isRecording =
+                    (request.getIsBulk() || request.getIsNewLoad() || request.getUnnamedInputBytesPerSecond() != 0)
+                            && isLiveSegment(file, publication, nowNanos);
         }
-        return isRecording ? request.toBuilder().clearIsBulk().clearIsNewLoad().build() : request;
+        return isRecording
+                ? request.toBuilder()
+                        .clearIsBulk()
+                        .clearIsNewLoad()
+                        .clearUnnamedInputBytesPerSecond()
+                        .build()
+                : request;
+    }
+
+    /** Returns whether a bulk writer's file is an uploaded segment that {@link FirstSegments} admits into the headroom. */
+    boolean tryAdmitFirstSegment(long fileId, double budgetBytes, long chunkSizeBytes, long nowNanos) {
+        FileInode file = state.getNamespace().findFile(fileId);
+        CreateFile publication =
+                file == null || file.lease() == null ? null : file.lease().publication();
+        return file != null
+                && publication != null
+                && publication.getJobId() != 0
+                && file.extents().getLength() < MAX_SEGMENT_BYTES
+                && isSegmentName(publication.getPath())
+                && firstSegments.tryAdmitSegment(file, publication.getPath(), budgetBytes, chunkSizeBytes, nowNanos);
+    }
+
+    void recordFreeHeadroom() {
+        firstSegments.clearSegments();
+    }
+
+    private static boolean isSegmentName(String path) {
+        return SEGMENT_EXTENSIONS.contains(Ascii.toLowerCase(Files.getFileExtension(path)));
     }
 
     private boolean isInNamedFeed(FileInode file) {
@@ -107,7 +138,9 @@ final class RecordingClassifier {
     }
 
     private void recordManifest(FilePath path, long nowNanos) {
-        if (state.getNamespace().findPath(path) instanceof FileInode previousVersion) {
+        Inode existing = state.getNamespace().findPath(path);
+        firstSegments.recordManifest(path.toString(), existing instanceof FileInode, nowNanos);
+        if (existing instanceof FileInode previousVersion) {
             recordFeedActivity(nowNanos);
             replacementsByDirectoryId.putAndMoveToLast(previousVersion.parentId(), new ManifestReplacement(nowNanos));
             if (replacementsByDirectoryId.size() > MAX_DIRECTORY_COUNT) {
@@ -118,8 +151,7 @@ final class RecordingClassifier {
 
     private boolean isLiveSegment(FileInode file, @Nullable CreateFile publication, long nowNanos)
             throws LeaseFsException {
-        String extension = Files.getFileExtension(publication == null ? file.name() : publication.getPath());
-        if (!SEGMENT_EXTENSIONS.contains(Ascii.toLowerCase(extension))) {
+        if (!isSegmentName(publication == null ? file.name() : publication.getPath())) {
             return false;
         }
         if (nowNanos - startNanos < MANIFEST_DISCOVERY_NANOS) {

@@ -19,6 +19,9 @@ import java.util.function.BooleanSupplier;
 
 /** Refuses the writers that would take the disk time or the space of the running feeds. It never refuses a feed that is running. */
 final class WriteAdmission {
+    /** The share of the headroom for {@link FirstSegments}. */
+    private static final double FIRST_SEGMENT_SHARE = 0.25;
+
     private final LeaderScope scope;
     private final RecordingClassifier recordings;
     private final SpaceBudget budget;
@@ -53,6 +56,9 @@ final class WriteAdmission {
         if (feedBytesPerSecond > 0) {
             recordings.recordFeedActivity(scope.getNanos());
         }
+        if (!isHeadroomReached(0, 1)) {
+            recordings.recordFreeHeadroom();
+        }
     }
 
     void checkAllocation(AllocatePipeline request) throws LeaseFsException {
@@ -61,13 +67,17 @@ final class WriteAdmission {
                     ErrorCode.OVERLOADED, "the cluster is overloaded, and takes no new writers: %s", describeLoad());
         }
         // The trash counts as free, because it is purged when the feeds need its space.
-        if (request.getIsBulk() && isHeadroomReached(budget.getEvictableBytes())) {
+        double share = getExcludedShare(request);
+        if (share > 0 && isHeadroomReached(budget.getEvictableBytes(), share) && !tryAdmitFirstSegment(request)) {
             throw LeaseFsException.create(
                     ErrorCode.NO_SPACE,
                     "the last %s of the cluster's space are kept for live feeds",
-                    ByteCounts.formatRounded((long) budget.getHeadroomBytes()));
+                    ByteCounts.formatRounded((long) (share * budget.getHeadroomBytes())));
         }
-        if (request.getIsBulk() && !canDeleteReplicas.getAsBoolean() && isHeadroomReached(0)) {
+        if (request.getIsBulk()
+                && !canDeleteReplicas.getAsBoolean()
+                && isHeadroomReached(0, 1)
+                && !tryAdmitFirstSegment(request)) {
             throw LeaseFsException.create(
                     ErrorCode.NOT_ENOUGH_SERVERS,
                     "the remaining space is kept for live feeds, and the trash frees none until all chunk servers have reported");
@@ -96,10 +106,27 @@ final class WriteAdmission {
         return !overloadedServers.isEmpty() && otherCount < Math.max(Protocols.REPLICA_COUNT, overloadedServers.size());
     }
 
-    private boolean isHeadroomReached(double trashBytes) {
+    /**
+     * Returns the share of the headroom that the writer must leave. An input that may be a camera or a copy leaves up to half, in
+     * proportion to its rate, so the fastest is refused first and the slower feeds go on.
+     */
+    private static double getExcludedShare(AllocatePipeline request) {
+        double rate = (double) Integer.toUnsignedLong(request.getUnnamedInputBytesPerSecond());
+        return request.getIsBulk() ? 1 : Math.min(1, rate / Protocols.MAX_FEED_BYTES_PER_SECOND) / 2;
+    }
+
+    private boolean tryAdmitFirstSegment(AllocatePipeline request) {
+        return recordings.tryAdmitFirstSegment(
+                request.getLease().getFileId(),
+                budget.getHeadroomBytes() * FIRST_SEGMENT_SHARE,
+                scope.directory().getChunkSizeBytes(),
+                scope.getNanos());
+    }
+
+    private boolean isHeadroomReached(double trashBytes, double share) {
         return recordings.hasRecentFeed(scope.getNanos())
                 && usableServerCount >= Protocols.REPLICA_COUNT
-                && budget.getUsableBytes() + trashBytes < budget.getHeadroomBytes();
+                && budget.getUsableBytes() + trashBytes < share * budget.getHeadroomBytes();
     }
 
     private String describeLoad() {

@@ -12,11 +12,14 @@ import io.leasefs.client.write.AsyncWriter;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.error.NoSpaceException;
 import io.leasefs.protocol.error.OverloadedException;
+import io.leasefs.protocol.wire.AllocatePipeline;
 import io.leasefs.protocol.wire.CreateFile;
+import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.Quota;
 import io.leasefs.protocol.wire.ReportMessage;
 import io.leasefs.protocol.wire.ServerUsage;
-import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.MessageRewriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -24,6 +27,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -198,12 +202,52 @@ class RecordingAdmissionTest {
     }
 
     @Test
-    @ExpectedFailure("the headroom refuses the sized segments of a new HLS camera until it has replaced its manifest")
     void keepsHeadroomForFirstSegmentsOfNewCamera() throws IOException {
         startShortage(Shortage.HEADROOM, "");
         runForSeconds(40);
 
-        assertThat(uploadFile(Creation.SIZED, "/live/0.ts")).isEqualTo("stored");
+        for (int index = 0; index < 3; index++) {
+            assertThat(uploadFile(Creation.SIZED, "/live/" + index + ".ts")).isEqualTo("stored");
+            uploadManifest("/live/index.m3u8");
+        }
+    }
+
+    /** The headroom is 8 chunks per server, so its quarter is less than the replicas of one file. */
+    @Test
+    void copiesOfSegmentsTakeAtMostAQuarterOfTheHeadroom() throws IOException {
+        usageEditor = usage -> {
+            usage.setCapacityBytes(400L * CHUNK_BYTES).setAvailableBytes(6L * CHUNK_BYTES);
+            usage.getFeedLoadBuilder().setBytesPerSecond(3);
+        };
+        runForSeconds(40);
+
+        for (int index = 0; index < 40; index++) {
+            uploadFile(Creation.SIZED, "/archive-" + index + "/0.ts");
+        }
+
+        assertThat(uploadFile(Creation.SIZED, "/archive/0.ts")).isEqualTo("no space");
+    }
+
+    /** A third of the headroom is free. */
+    @ParameterizedTest
+    @CsvSource({"CHUNKED, 12500000, NO_SPACE", "CHUNKED, 500000, ", "NAMED_SIZED, 12500000, "})
+    void fastUnnamedInputLeavesEndOfHeadroom(Creation creation, int bytesPerSecond, @Nullable ErrorCode expectedCode)
+            throws IOException {
+        AsyncWriter writer = createFile(createClient(), creation, "/exports/film.ts");
+        usageEditor = usage -> {
+            usage.setAvailableBytes(usage.getCapacityBytes() / 300);
+            usage.getFeedLoadBuilder().setBytesPerSecond(3);
+        };
+        runForSeconds(40);
+
+        MetadataResponse response = cluster.waitForResult(new DirectConnection(cluster, cluster.waitForLeader())
+                .sendRequest(MetadataRequest.newBuilder()
+                        .setAllocate(AllocatePipeline.newBuilder()
+                                .setLease(writer.getLease())
+                                .setUnnamedInputBytesPerSecond(bytesPerSecond))));
+
+        assertThat(response.hasFailure() ? response.getFailure().getCode() : null)
+                .isEqualTo(expectedCode);
     }
 
     private void startShortage(Shortage shortage, String directory) throws IOException {
