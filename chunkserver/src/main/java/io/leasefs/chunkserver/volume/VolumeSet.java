@@ -285,9 +285,11 @@ public final class VolumeSet {
             }
             if (!volume.isFailed()
                     && (volume.getStore().isInventoryProvisional()
-                            || volume.getStore().hasPendingLoads()
                             || volume.getJournalStatus().hasOfflineJournal())) {
                 usage.setHasProvisionalInventory(true);
+            }
+            if (!volume.isFailed() && volume.getStore().hasPendingLoads()) {
+                usage.setHasProvisionalInventory(true).setHasUnverifiedReplicas(true);
             }
             if (!volume.isHealthy() && volume.getOutageNanos() < Protocols.DISK_OUTAGE_GRACE.toNanos()) {
                 usage.setRecentOutageCapacityBytes(usage.getRecentOutageCapacityBytes() + volume.getCapacityBytes())

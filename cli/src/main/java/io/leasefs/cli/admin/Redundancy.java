@@ -75,7 +75,7 @@ final class Redundancy {
         return problems;
     }
 
-    /** The replicas on a hung or failing disk count until the disk is out of service, although it serves none. */
+    /** The replicas on a hung or failing disk count until the disk is out of service, although it serves none. Unverified ones count too. */
     private static List<String> listDiskProblems(List<ChunkServerStatus> servers) {
         List<String> problems = new ArrayList<>();
         List<String> hungNames = listLiveNames(servers, server -> server.getHungDisksCount() > 0);
@@ -85,6 +85,10 @@ final class Redundancy {
         List<String> failingNames = listLiveNames(servers, ChunkServerStatus::getHasFailingDisk);
         if (!failingNames.isEmpty()) {
             problems.add("chunk servers %s have a failing disk".formatted(failingNames));
+        }
+        List<String> verifyingNames = listLiveNames(servers, ChunkServerStatus::getHasUnverifiedReplicas);
+        if (!verifyingNames.isEmpty()) {
+            problems.add("chunk servers %s are verifying their open replicas".formatted(verifyingNames));
         }
         return problems;
     }

@@ -90,6 +90,20 @@ final class RedundancyTest {
     }
 
     @Test
+    void serverWithUnverifiedReplicasIsNotSafe() {
+        ClusterStatus.Builder status = ClusterStatus.newBuilder();
+        status.getStorageBuilder()
+                .setIsViewComplete(true)
+                .addServersBuilder()
+                .setName("chunk-1")
+                .setState(ChunkServerStatus.State.LIVE)
+                .setHasUnverifiedReplicas(true);
+
+        assertThat(Redundancy.listProblems(status.build(), new GroupStatus(Map.of())))
+                .containsExactly("chunk servers [chunk-1] are verifying their open replicas");
+    }
+
+    @Test
     void clusterWithStuckRecoveryOrPendingSweepIsNotSafe() {
         ClusterStatus.Builder status = ClusterStatus.newBuilder();
         status.getStorageBuilder()

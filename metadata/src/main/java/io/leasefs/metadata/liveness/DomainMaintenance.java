@@ -17,6 +17,7 @@ import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.Maintenance;
 import io.leasefs.protocol.wire.MaintenanceStatus;
+import io.leasefs.protocol.wire.ServerUsage;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.HashMap;
 import java.util.List;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -217,13 +219,19 @@ public final class DomainMaintenance {
     }
 
     private Optional<String> findDiskProblem() {
+        return findOtherServers(usage -> usage.getHasFailingDisk() || usage.getHungDisksCount() > 0)
+                .map(names -> "a disk is failing or hung on " + names)
+                .or(() -> findOtherServers(ServerUsage::getHasUnverifiedReplicas)
+                        .map(names -> "open replicas are being verified on " + names));
+    }
+
+    private Optional<String> findOtherServers(Predicate<ServerUsage> filter) {
         List<String> names = scope.directory().getServers().stream()
                 .filter(server -> server.isResponsive() && server.isMember() && !server.isInMaintenance())
-                .filter(server -> server.getUsage().getHasFailingDisk()
-                        || server.getUsage().getHungDisksCount() > 0)
+                .filter(server -> filter.test(server.getUsage()))
                 .map(server -> server.getHello().getName())
                 .toList();
-        return names.isEmpty() ? Optional.empty() : Optional.of("a disk is failing or hung on " + joinNames(names));
+        return names.isEmpty() ? Optional.empty() : Optional.of(joinNames(names));
     }
 
     private String describeScan() {

@@ -297,6 +297,7 @@ public final class ServerMonitor {
                 .addAllFailedDisks(usage.getFailedDisksList())
                 .addAllHungDisks(usage.getHungDisksList())
                 .setHasFailingDisk(usage.getHasFailingDisk())
+                .setHasUnverifiedReplicas(usage.getHasUnverifiedReplicas())
                 .setJournal(usage.getJournal())
                 .setUnmigratedBytes(usage.getUnmigratedBytes())
                 .build();

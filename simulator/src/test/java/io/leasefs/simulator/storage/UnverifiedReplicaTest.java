@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.client.simulation.SimulatedClient;
 import io.leasefs.protocol.disk.ResourceLimitException;
+import io.leasefs.protocol.wire.ChunkServerStatus;
 import io.leasefs.protocol.wire.StorageStatus;
 import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.servers.SimulatedChunkServer;
@@ -34,6 +35,9 @@ final class UnverifiedReplicaTest extends StorageFixture {
         StorageStatus status = getStatus().getStorage();
         assertThat(status.getIssuedCopyCount()).isZero();
         assertThat(status.getMissingChunkCount()).isZero();
+        assertThat(status.getServersList())
+                .filteredOn(ChunkServerStatus::getHasUnverifiedReplicas)
+                .hasSize(1);
         assertThat(client.readFile(PATH)).isEqualTo(expectedBytes);
         isVerificationBlocked = false;
         cluster.waitUntil(() -> cluster.isFullyReplicated(PATH));

@@ -58,6 +58,7 @@ public final class FileReplicaStore implements ReplicaStore {
     final JournalSet journals;
     final Destager destager;
     final SpareSpace spareSpace;
+    final SealThrottle sealThrottle;
     final AsyncSemaphore shortSealPermits = new AsyncSemaphore(MAX_SHORT_SEAL_COUNT);
 
     /** One permit per file that may stay open between appends. Nothing waits for a permit. */
@@ -105,6 +106,7 @@ public final class FileReplicaStore implements ReplicaStore {
         this.directorySyncer = new DirectorySyncer(loop, attachedDisk);
         this.openFilePermits = new Semaphore(maxOpenFiles);
         this.isJournaled = isJournaled;
+        this.sealThrottle = new SealThrottle(loop);
         this.spareSpace = new SpareSpace(loop, attachedDisk);
         this.destager = new Destager(maintenanceLoop, journalOptions.diskCount(), this::trimJournals);
         this.journals = new JournalSet(

@@ -78,6 +78,9 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
     private int pendingHeaderCount;
     private boolean areAppendsStopped;
 
+    /** Whether the {@link SealThrottle} has applied to every write. */
+    private boolean isThrottled;
+
     /** Whether the file is about to lose the journal's id, after which a replay would ignore a fence record. */
     private boolean isDetaching;
 
@@ -239,6 +242,14 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
 
     @Override
     protected CompletableFuture<?> storePackets(long position, List<ByteBuffer> packets, boolean isUrgent) {
+        isThrottled = (position == 0 || isThrottled) && SealThrottle.isThrottled(getShare());
+        if (position > 0 || !isThrottled) {
+            return writePackets(position, packets, isUrgent);
+        }
+        return store.sealThrottle.waitForTurn(getShare()).thenCompose(_ -> writePackets(0, packets, isWriteUrgent()));
+    }
+
+    private CompletableFuture<?> writePackets(long position, List<ByteBuffer> packets, boolean isUrgent) {
         IOException cause = failure;
         if (cause != null) {
             return CompletableFuture.runAsync(() -> {}, store.loop).thenCompose(_ -> failedFuture(cause));
@@ -267,6 +278,7 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
 
     @Override
     protected void cancelWrite() {
+        store.sealThrottle.cancelWait(getShare());
         Backlog current = backlog;
         if (current != null) {
             current.journal.cancelPackets(getShare());
@@ -289,7 +301,7 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
         boolean isShort = sealedIndex.packetBytes() < MAX_SHORT_BYTES;
         file.announceChange(new ReplicaFileName(Kind.SEALED, serialNumber, getHeader()));
         announceCreation();
-        return runFileOperation(() -> (isShort
+        CompletableFuture<SealedReplica> seal = runFileOperation(() -> (isShort
                         ? store.shortSealPermits.runOperation(1, () -> writeSeal(sealedIndex, true))
                         : writeSeal(sealedIndex, false))
                 .thenCompose(_ -> store.directorySyncer.syncDirectoryLater())
@@ -297,6 +309,7 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
                     DiskTasks.handleCompletion(store.loop, detachBacklog(), () -> {});
                     return new SealedReplicaFile(store, name);
                 }));
+        return isThrottled ? store.sealThrottle.trackSeal(seal) : seal;
     }
 
     /** The file goes first: without its records it would be a short replica that looks complete. */

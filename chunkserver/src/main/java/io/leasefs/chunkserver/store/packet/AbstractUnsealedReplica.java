@@ -372,6 +372,11 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
                         }));
     }
 
+    /** Returns whether the pending {@link #storePackets} is urgent by now. */
+    protected final boolean isWriteUrgent() {
+        return isWriteUrgent;
+    }
+
     protected final void markFailed() {
         isFailed = true;
     }
