@@ -86,20 +86,23 @@ final class ScriptedMetadataServer {
                 }
                 case CHANGES -> message.getChanges().getReplicasList().forEach(this::applyReport);
                 case SLICE -> applySlice(message.getSlice());
-                case HEARTBEAT -> {
-                    usage = message.getHeartbeat().getUsage();
-                    activeLeases.addAll(message.getHeartbeat().getActiveLeasesList());
-                    if (isComplete) {
-                        assertThat(message.getHeartbeat().getSealedDigest()).isEqualTo(computeDigest());
-                    }
-                    connection.send(ReportCommand.getDefaultInstance());
-                }
                 case TERM_ACCEPTED -> acceptedTerm = message.getTermAccepted().getTerm();
                 case TERM_REJECTED -> rejectingTerm = message.getTermRejected().getTerm();
                 case FENCE_RESULTS ->
                     fenceResults.addAll(message.getFenceResults().getResultsList());
                 case COPY_RESULT -> copyResults.add(message.getCopyResult());
-                case SCAN_RESULT, BODY_NOT_SET -> throw new AssertionError("unexpected report message " + message);
+                case SCAN_RESULT -> throw new AssertionError("unexpected report message " + message);
+                case BODY_NOT_SET -> {}
+            }
+            // Like release 0.4.0, this server announces no interval, and expects either a body or a heartbeat.
+            assertThat(message.hasHeartbeat()).isEqualTo(message.getBodyCase() == ReportMessage.BodyCase.BODY_NOT_SET);
+            if (message.hasHeartbeat()) {
+                usage = message.getHeartbeat().getUsage();
+                activeLeases.addAll(message.getHeartbeat().getActiveLeasesList());
+                if (isComplete) {
+                    assertThat(message.getHeartbeat().getSealedDigest()).isEqualTo(computeDigest());
+                }
+                connection.send(ReportCommand.getDefaultInstance());
             }
         }
 

@@ -400,7 +400,7 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
     public void freezeBackup(BiConsumer<LogPosition, FrozenImage> onImage, Consumer<Failure> onFailure) {
         long deadlineNanos = loop.getNanoTime() + LOG_CONFIRMATION_TIMEOUT.toNanos();
         Runnable freezer =
-                () -> loop.schedule(BACKUP_DELAY.toNanos(), () -> tryFreezeBackup(deadlineNanos, onImage, onFailure));
+                () -> loop.schedule(BACKUP_DELAY.toNanos() + getStorage().getFlushTracker().getAddedDelayNanos(), () -> tryFreezeBackup(deadlineNanos, onImage, onFailure));
         // Without the salt, a restore would invalidate the S3 keys and links that are first issued after this backup.
         if (leader != null
                 && getStorage().findServiceRefusal() == null

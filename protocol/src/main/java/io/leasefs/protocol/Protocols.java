@@ -72,7 +72,11 @@ public final class Protocols {
     /** For how long the leader holds a request of the change feed that has no event. */
     public static final Duration MAX_LONG_POLL_WAIT = Duration.ofSeconds(5);
 
+    /** The interval of a chunk server's heartbeats in a small cluster. A larger cluster uses a multiple. */
     public static final Duration REPORT_HEARTBEAT_INTERVAL = Duration.ofMillis(500);
+
+    /** It is below the 5 s after which a chunk server assumes that there is no leader. */
+    public static final Duration MAX_REPORT_HEARTBEAT_INTERVAL = Duration.ofSeconds(3);
 
     /** For this long a disk's outage causes no purge of the trash. It is well below the time for which a flush waits. */
     public static final Duration DISK_OUTAGE_GRACE = Duration.ofSeconds(20);

@@ -39,9 +39,9 @@ public record Envelope(
             case PipelineResponse response -> response.hasHeartbeat();
             case MetadataRequest request -> request.hasPing();
             case MetadataResponse response -> response.getBodyCase() == MetadataResponse.BodyCase.BODY_NOT_SET;
-            case ReportMessage report -> report.hasHeartbeat();
+            case ReportMessage report -> report.hasHeartbeat() && !report.hasChanges();
             case ReportCommand command ->
-                command.toBuilder().clearTerm().clearPosition().build().getSerializedSize() == 0;
+                command.toBuilder().clearTerm().clearPosition().clearIsDeferred().build().getSerializedSize() == 0;
             default -> false;
         };
     }

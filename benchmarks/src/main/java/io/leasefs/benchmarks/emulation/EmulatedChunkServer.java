@@ -29,7 +29,6 @@ import io.leasefs.protocol.wire.ServerEndpoint;
 import io.leasefs.protocol.wire.ServerHeartbeat;
 import io.leasefs.protocol.wire.ServerHello;
 import io.leasefs.protocol.wire.ServerUsage;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -59,7 +58,6 @@ final class EmulatedChunkServer {
     private final List<EmulatedReportConnection> connections;
     private final Set<LeaseId> activeLeases = new LinkedHashSet<>();
     private long reportedFlushPoint = SyntheticNamespace.OPEN_FILE_LENGTH;
-    private final List<ReplicaReport> unsentChanges = new ArrayList<>();
     private LeaderTerm acceptedTerm = LeaderTerm.getDefaultInstance();
     private LogPosition seenPosition =
             LogPosition.newBuilder().setIndex(SyntheticImage.LOG_INDEX).build();
@@ -110,7 +108,6 @@ final class EmulatedChunkServer {
                 .setVersion(chunk.lease.getEpoch())
                 .setPipelineId(chunk.pipelineId)
                 .setHasWriterVersion(true));
-        sendChanges();
     }
 
     List<ReplicaReport> listNonCurrentReplicas() {
@@ -131,7 +128,7 @@ final class EmulatedChunkServer {
     void start() {
         if (heartbeatTimer == null) {
             heartbeatTimer = loop.schedule(
-                    loop.getRandom().nextLong(Protocols.REPORT_HEARTBEAT_INTERVAL.toNanos()), this::sendHeartbeats);
+                    loop.getRandom().nextLong(Protocols.REPORT_HEARTBEAT_INTERVAL.toNanos()), this::runTick);
             connections.forEach(EmulatedReportConnection::connect);
         }
     }
@@ -170,7 +167,7 @@ final class EmulatedChunkServer {
     /** Gains or loses a replica without a command, and reports that. */
     void setReplicaState(ChunkId chunkId, ReplicaState state) {
         changeReplica(EmulatedInventory.createReport(chunkId, state));
-        sendChanges();
+        connections.forEach(EmulatedReportConnection::expediteChanges);
     }
 
     void runCommand(EmulatedReportConnection connection, ReportCommand command) {
@@ -186,8 +183,9 @@ final class EmulatedChunkServer {
         List<FenceResult> fenceResults =
                 command.getFencesList().stream().map(this::fenceReplica).toList();
         command.getDeletesList().forEach(this::deleteReplica);
-
-        sendChanges();
+        if (!command.getIsDeferred()) {
+            connection.expediteChanges();
+        }
         if (!fenceResults.isEmpty()) {
             connection.sendMessage(ReportMessage.newBuilder()
                     .setFenceResults(FenceResults.newBuilder().addAllResults(fenceResults)));
@@ -205,7 +203,6 @@ final class EmulatedChunkServer {
         loop.schedule(copyBacklogEndNanos - nowNanos, () -> {
             if (term.equals(acceptedTerm)) {
                 copyReplica(copy);
-                sendChanges();
                 connection.sendMessage(ReportMessage.newBuilder()
                         .setCopyResult(CopyResult.newBuilder().setCopyId(copy.getCopyId())));
             }
@@ -216,7 +213,7 @@ final class EmulatedChunkServer {
         var chunkId = new ChunkId(seal.getFileId(), seal.getChunkIndex());
         ReplicaReport replica = describeReplica(chunkId);
         if (replica.getState() != ReplicaState.UNSEALED) {
-            unsentChanges.add(replica);
+            queueChange(replica);
         } else if (replica.getVersion() == seal.getVersion()
                 && replica.getDurable().getEndOffset() >= seal.getEndOffset()) {
             changeReplica(
@@ -252,7 +249,7 @@ final class EmulatedChunkServer {
                 || delete.getPipelineId() == inventory.describeReplica(chunkId).getPipelineId()) {
             changeReplica(EmulatedInventory.createReport(chunkId, ReplicaState.REMOVED));
         } else {
-            unsentChanges.add(inventory.describeReplica(chunkId));
+            queueChange(inventory.describeReplica(chunkId));
         }
     }
 
@@ -273,22 +270,17 @@ final class EmulatedChunkServer {
             pipelines.removeChunk(new ChunkId(replica.getFileId(), replica.getChunkIndex()));
         }
         // A real server states in each change that it has no duplicates.
-        unsentChanges.add(
-                replica.setDuplicates(ReplicaChanges.getDefaultInstance()).build());
-        inventory.putReplica(unsentChanges.getLast());
+        ReplicaReport report = replica.setDuplicates(ReplicaChanges.getDefaultInstance()).build();
+        inventory.putReplica(report);
+        queueChange(report);
     }
 
-    private void sendChanges() {
-        if (!unsentChanges.isEmpty()) {
-            ReportMessage.Builder message = ReportMessage.newBuilder()
-                    .setChanges(ReplicaChanges.newBuilder().addAllReplicas(unsentChanges));
-            unsentChanges.clear();
-            connections.forEach(connection -> connection.sendMessage(message));
-        }
+    private void queueChange(ReplicaReport replica) {
+        connections.forEach(connection -> connection.queueChange(replica));
     }
 
-    private void sendHeartbeats() {
-        heartbeatTimer = loop.schedule(Protocols.REPORT_HEARTBEAT_INTERVAL.toNanos(), this::sendHeartbeats);
+    private void runTick() {
+        heartbeatTimer = loop.schedule(Protocols.REPORT_HEARTBEAT_INTERVAL.toNanos(), this::runTick);
         CommittedFlushes.Builder flushes = CommittedFlushes.newBuilder();
         reportedFlushPoint++;
         activeLeases.forEach(lease -> flushes.addFileIds(lease.getFileId())
@@ -296,11 +288,9 @@ final class EmulatedChunkServer {
                 .addFlushPoints(reportedFlushPoint));
         ServerHeartbeat.Builder activity = ServerHeartbeat.newBuilder().addAllActiveLeases(activeLeases);
         pipelines.addActivity(activity, flushes);
-        ServerHeartbeat heartbeat = activity.setUsage(describeUsage())
-                .setFlushes(flushes)
-                .setSealedDigest(inventory.getSealedDigest())
-                .build();
-        connections.forEach(connection -> connection.sendHeartbeat(heartbeat));
+        ServerHeartbeat heartbeat = activity.setFlushes(flushes).build();
+        ServerUsage usage = describeUsage();
+        connections.forEach(connection -> connection.addTick(heartbeat, usage));
     }
 
     private ServerUsage describeUsage() {

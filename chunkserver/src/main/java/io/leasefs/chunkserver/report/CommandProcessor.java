@@ -139,7 +139,8 @@ public final class CommandProcessor {
 
     private void runCommand(ReportConnection connection, ReportCommand command) {
         connection.acknowledgeTerm(command.getTerm());
-
+        Runnable changeSender = command.getIsDeferred() ? () -> {} : connection::expediteChanges;
+        changeSender.run();
         if (command.hasDecommissionId()) {
             pipelineService.setDecommissionId(command.getDecommissionId());
         }
@@ -151,7 +152,7 @@ public final class CommandProcessor {
         }
         for (SealReplica seal : command.getSealsList()) {
             pacedCommands.addCommand(
-                    seal, () -> runOperation(MAX_RUNNING_COUNT, () -> replicaManager.sealReplica(seal)));
+                    seal, () -> runOperation(MAX_RUNNING_COUNT, () -> replicaManager.sealReplica(seal).thenRun(changeSender)));
         }
         for (FenceReplica fence : command.getFencesList()) {
             // A leader of release 0.3.0 queries sealed replicas without a pipeline id, and would take an answer for
@@ -167,7 +168,7 @@ public final class CommandProcessor {
                     result -> connection.queueMessage(ReportMessage.newBuilder().setScanResult(result)));
         }
         for (DeleteReplica delete : command.getDeletesList()) {
-            pacedCommands.addCommand(delete, () -> deleteReplica(delete));
+            pacedCommands.addCommand(delete, () -> deleteReplica(delete, changeSender));
         }
         for (CopyReplica copy : command.getCopiesList()) {
             pacedCommands.addCommand(copy, () -> runOperation(MAX_RUNNING_COUNT, () -> copyReplica(connection, copy)));
@@ -192,8 +193,8 @@ public final class CommandProcessor {
                         connection.queueMessage(ReportMessage.newBuilder().setCopyResult(result)));
     }
 
-    private void deleteReplica(DeleteReplica delete) {
-        runOperation(MAX_RUNNING_COUNT_FOR_DELETES, () -> replicaManager.deleteReplica(delete));
+    private void deleteReplica(DeleteReplica delete, Runnable changeSender) {
+        runOperation(MAX_RUNNING_COUNT_FOR_DELETES, () -> replicaManager.deleteReplica(delete).thenRun(changeSender));
         if (delete.getPipelineId() == PipelineIds.ANY_REPLICA
                 && !delete.getReported().getIsDuplicate()) {
             copier.cancelCopies(

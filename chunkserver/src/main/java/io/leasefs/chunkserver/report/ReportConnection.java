@@ -4,6 +4,7 @@ import io.leasefs.chunkserver.replica.ReplicaTable;
 import io.leasefs.chunkserver.store.SealedReplica;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.report.HeartbeatSchedule;
 import io.leasefs.protocol.report.SliceWriter;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;
@@ -16,12 +17,12 @@ import io.leasefs.protocol.wire.ReplicaChanges;
 import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.ReportMessage;
 import io.leasefs.protocol.wire.ServerHeartbeat;
+import io.leasefs.protocol.wire.ServerUsage;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It queues the ids of changed chunks, and reads their state when it sends them, so that a slow receiver gets only
  * the latest state. No other message is sent while a change is queued; results, digests and slices therefore never
- * precede the changes that they reflect. A connection whose queues overflow closes, and the next one starts anew.
+ * precede the changes that they reflect. A routine change waits for the next message, which is usually a heartbeat. A connection whose queues overflow closes, and the next one starts anew.
  *
  * <p>Only the hello is sent before the peer has answered. Describing every open replica takes milliseconds of the loop,
  * and the attempts to reach a failed peer would repeat that several times per second.
@@ -63,8 +64,8 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
     private final Queue<FenceResult> fenceResults = new ArrayDeque<>();
     private final Queue<ReportMessage.Builder> queuedMessages = new ArrayDeque<>();
     private final List<String> otherMemberAddresses;
+    private final HeartbeatSchedule heartbeats;
     private String memberAddress = "";
-    private @Nullable ServerHeartbeat heartbeatActivity;
     private @Nullable LeaderTerm acknowledgedTerm;
 
     private @Nullable ChunkId lastSlicedChunkId;
@@ -81,6 +82,7 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
         this.service = service;
         this.clock = new PauseTolerantClock(service.loop, Protocols.REPORT_HEARTBEAT_INTERVAL.toNanos());
         this.table = service.table;
+        this.heartbeats = new HeartbeatSchedule(service.loop.getRandom());
         this.closeHandler = closeHandler;
         this.connection = service.network.connect(Protocols.REPORT, address, service.loop, this);
         this.otherMemberAddresses = service.listConnectedMembers(address);
@@ -106,10 +108,22 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
         return hasReceived;
     }
 
-    void queueChange(ChunkId chunkId) {
+    long getMaxReconnectDelayNanos() {
+        return heartbeats.getMaxReconnectDelayNanos();
+    }
+
+    void queueChange(ChunkId chunkId, boolean isRoutine) {
         if (hasReceived && !isClosed) {
             changedChunkIds.add(chunkId);
+            if (!isRoutine || !heartbeats.carriesChanges() || changedChunkIds.size() >= MAX_ITEMS_PER_MESSAGE) {
+                scheduleSend(BATCH_DELAY);
+            }
+        }
+    }
 
+    /** Sends the routine changes without waiting for a heartbeat. */
+    void expediteChanges() {
+        if (!changedChunkIds.isEmpty() && !isClosed) {
             scheduleSend(BATCH_DELAY);
         }
     }
@@ -128,15 +142,17 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
         }
     }
 
-    /** Replaces a heartbeat that is still queued. */
-    void queueHeartbeat(ServerHeartbeat activity) {
+    /** See {@link HeartbeatSchedule#addTick}. */
+    void addTick(ServerHeartbeat activity, ServerUsage usage) {
         Duration timeout = connection.detectsUnreachableHost() ? REACHABLE_SILENCE_TIMEOUT : SILENCE_TIMEOUT;
         if (clock.getNanos() - lastReceiveNanos > timeout.toNanos()) {
             close("it left heartbeats unanswered for " + timeout.toSeconds() + " s");
             return;
         }
-        heartbeatActivity = activity;
-        sendQueued();
+        heartbeats.addTick(activity, usage);
+        if (heartbeats.isDue()) {
+            sendQueued();
+        }
     }
 
     /** Sends the queued changes and a heartbeat, also above the high watermark, so that later changes follow it. */
@@ -145,7 +161,7 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
             while (!changedChunkIds.isEmpty()) {
                 sendChanges();
             }
-            sendHeartbeat(Objects.requireNonNullElse(heartbeatActivity, ServerHeartbeat.getDefaultInstance()));
+            sendHeartbeat(ReportMessage.newBuilder());
         }
     }
 
@@ -170,6 +186,7 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
             startReport();
         }
         lastReceiveNanos = clock.getNanos();
+        heartbeats.recordCommand(command);
         if (command.hasMembership()) {
             service.updateMembership(command.getMembership());
         }
@@ -215,7 +232,9 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
 
     private void sendQueued() {
         while (hasReceived && !isClosed && connection.isWritable()) {
-            if (!changedChunkIds.isEmpty()) {
+            if (canSendChangesWithHeartbeat()) {
+                sendHeartbeat(ReportMessage.newBuilder().setChanges(takeChanges()));
+            } else if (!changedChunkIds.isEmpty()) {
                 sendChanges();
                 if (!changedChunkIds.isEmpty()) {
                     // Packets are served between the steps of a long report.
@@ -226,8 +245,8 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
                 sendMessage(queuedMessages.remove());
             } else if (!fenceResults.isEmpty()) {
                 sendFenceResults();
-            } else if (heartbeatActivity != null) {
-                sendHeartbeat(heartbeatActivity);
+            } else if (heartbeats.isDue()) {
+                sendHeartbeat(ReportMessage.newBuilder());
             } else if (pulledSliceCount > 0 && !isLastSliceSent) {
                 sendSlice();
             } else {
@@ -236,12 +255,25 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
         }
     }
 
+    /** A heartbeat must not precede the result of a copy that it no longer lists as running. */
+    private boolean canSendChangesWithHeartbeat() {
+        return heartbeats.isDue()
+                && heartbeats.carriesChanges()
+                && queuedMessages.isEmpty()
+                && !changedChunkIds.isEmpty()
+                && changedChunkIds.size() <= MAX_ITEMS_PER_MESSAGE;
+    }
+
     private void sendChanges() {
+        sendMessage(ReportMessage.newBuilder().setChanges(takeChanges()));
+    }
+
+    private ReplicaChanges takeChanges() {
         ReplicaChanges.Builder changes = ReplicaChanges.newBuilder();
         while (!changedChunkIds.isEmpty() && changes.getReplicasCount() < MAX_ITEMS_PER_MESSAGE) {
             changes.addReplicas(table.describeReplica(changedChunkIds.removeFirst()));
         }
-        sendMessage(ReportMessage.newBuilder().setChanges(changes));
+        return changes.build();
     }
 
     private void sendFenceResults() {
@@ -256,13 +288,9 @@ final class ReportConnection implements ConnectionListener<ReportCommand> {
         sendMessage(ReportMessage.newBuilder().setFenceResults(results));
     }
 
-    private void sendHeartbeat(ServerHeartbeat activity) {
-        heartbeatActivity = null;
-        sendMessage(ReportMessage.newBuilder()
-                .setHeartbeat(ServerHeartbeat.newBuilder()
-                        .setUsage(service.describeUsage())
-                        .mergeFrom(activity)
-                        .setSealedDigest(table.getSealedDigest())));
+    private void sendHeartbeat(ReportMessage.Builder message) {
+        sendMessage(message.setHeartbeat(
+                heartbeats.createHeartbeat(service.describeUsage()).setSealedDigest(table.getSealedDigest())));
     }
 
     private void sendSlice() {

@@ -3,8 +3,10 @@ package io.leasefs.chunkserver.report;
 import io.leasefs.chunkserver.pipeline.PipelineService;
 import io.leasefs.chunkserver.replica.ReplicaTable;
 import io.leasefs.chunkserver.volume.VolumeSet;
+import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.Memberships;
 import io.leasefs.protocol.Protocols;
+import io.leasefs.protocol.report.HeartbeatSchedule;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.runtime.Network;
 import io.leasefs.protocol.wire.Membership;
@@ -24,7 +26,6 @@ import org.slf4j.LoggerFactory;
 public final class ReportService {
     private static final Logger LOG = LoggerFactory.getLogger(ReportService.class);
     private static final Duration MIN_RECONNECT_DELAY = Duration.ofMillis(50);
-    private static final Duration MAX_RECONNECT_DELAY = Duration.ofSeconds(1);
     private static final Duration DUPLICATE_RECONNECT_DELAY = Duration.ofSeconds(30);
 
     final EventLoop loop;
@@ -39,6 +40,7 @@ public final class ReportService {
     private final ServerHello identity;
     private final Map<String, MetadataPeer> peersByAddress = new LinkedHashMap<>();
     private List<String> configuredAddresses = List.of();
+    private int diskFailureCountAtTick;
     private volatile Membership membership = Membership.getDefaultInstance();
 
     /** @param identity the hello message without its usage */
@@ -65,9 +67,9 @@ public final class ReportService {
     public void start(List<String> metadataAddresses) {
         configuredAddresses = metadataAddresses;
         metadataAddresses.forEach(this::addPeer);
-        table.addChangeListener(chunkId -> forEachConnection(connection -> connection.queueChange(chunkId)));
+        table.addChangeListener(this::queueChange);
         volumes.addHealthListener(() -> forEachConnection(ReportConnection::sendUsageNow));
-        sendHeartbeats();
+        runTick();
     }
 
     /** Returns the members of the latest membership, or none before the first. Any thread may call it. */
@@ -132,15 +134,24 @@ public final class ReportService {
                 .build();
     }
 
-    private void sendHeartbeats() {
-        loop.schedule(Protocols.REPORT_HEARTBEAT_INTERVAL.toNanos(), this::sendHeartbeats);
+    /** The replicas of a failed disk are removed as deleted ones are, but repair waits for that report. */
+    private void queueChange(ChunkId chunkId) {
+        boolean isRoutine = table.getDiskFailureCount() == diskFailureCountAtTick
+                && HeartbeatSchedule.isRoutine(table.describeReplica(chunkId));
+        forEachConnection(connection -> connection.queueChange(chunkId, isRoutine));
+    }
+
+    private void runTick() {
+        loop.schedule(Protocols.REPORT_HEARTBEAT_INTERVAL.toNanos(), this::runTick);
+        diskFailureCountAtTick = table.getDiskFailureCount();
         pipelineService.getStatistics().updateRate(Protocols.REPORT_HEARTBEAT_INTERVAL);
         pipelineService.endStreamsOfFailedReplicas();
         ServerHeartbeat activity = ServerHeartbeat.newBuilder()
                 .addAllActiveLeases(pipelineService.drainActiveLeases())
                 .setFlushes(pipelineService.getStatistics().drainFlushes())
                 .build();
-        forEachConnection(connection -> connection.queueHeartbeat(activity));
+        ServerUsage usage = describeUsage();
+        forEachConnection(connection -> connection.addTick(activity, usage));
     }
 
     private void forEachConnection(Consumer<ReportConnection> action) {
@@ -162,6 +173,9 @@ public final class ReportService {
         /** 0 until a connection has failed. */
         private long reconnectDelayNanos;
 
+        /** It follows the heartbeat interval of the last connection that the peer answered. */
+        private long maxReconnectDelayNanos;
+
         MetadataPeer(String address) {
             this.address = address;
         }
@@ -180,6 +194,9 @@ public final class ReportService {
         }
 
         private void scheduleReconnect(String reason) {
+            if (connection != null && (connection.hasReceived() || maxReconnectDelayNanos == 0)) {
+                maxReconnectDelayNanos = connection.getMaxReconnectDelayNanos();
+            }
             if (connection != null && connection.isDuplicate()) {
                 LOG.debug("No report connection to metadata server {}: {}", address, reason);
                 reconnectDelayNanos = DUPLICATE_RECONNECT_DELAY.toNanos();
@@ -187,7 +204,7 @@ public final class ReportService {
                 LOG.warn("No report connection to metadata server {}: {}", address, reason);
                 reconnectDelayNanos = MIN_RECONNECT_DELAY.toNanos();
             } else {
-                reconnectDelayNanos = MAX_RECONNECT_DELAY.toNanos();
+                reconnectDelayNanos = maxReconnectDelayNanos;
             }
             connection = null;
             loop.schedule(loop.getRandom().nextLong(reconnectDelayNanos / 2, reconnectDelayNanos), this::connect);

@@ -13,6 +13,7 @@ import java.time.Duration;
  * @param deadServerTimeout lease clock time after which a silent chunk server is declared dead
  * @param partitionHoldTimeout replaces {@code deadServerTimeout} while many servers are silent at once
  * @param replicaSetsPerServer the mean number of replica sets that contain a server, or 0 to place chunks on any servers
+ * @param serversPerHeartbeatStep the chunk servers' heartbeat interval grows by its minimum for each so many servers. Only simulations change it
  */
 public record MetadataSettings(
         long chunkSizeBytes,
@@ -20,7 +21,11 @@ public record MetadataSettings(
         Duration deadServerTimeout,
         Duration partitionHoldTimeout,
         TrashSettings trash,
-        int replicaSetsPerServer) {
+        int replicaSetsPerServer,
+        int serversPerHeartbeatStep) {
+    /** This is 800 heartbeats per second. journal/report-traffic.md compares other values. */
+    public static final int DEFAULT_SERVERS_PER_HEARTBEAT_STEP = 400;
+
     /** journal/replica-sets.md compares other values. */
     public static final int DEFAULT_REPLICA_SETS_PER_SERVER = 100;
 
@@ -44,6 +49,17 @@ public record MetadataSettings(
                 "replica sets per server must be between 0 and %s, got %s",
                 MAX_REPLICA_SETS_PER_SERVER,
                 replicaSetsPerServer);
+        checkArgument(serversPerHeartbeatStep > 0, "servers per heartbeat step must be positive, got %s", serversPerHeartbeatStep);
+    }
+
+    public MetadataSettings(
+            long chunkSizeBytes,
+            Duration leaseTimeout,
+            Duration deadServerTimeout,
+            Duration partitionHoldTimeout,
+            TrashSettings trash,
+            int replicaSetsPerServer) {
+        this(chunkSizeBytes, leaseTimeout, deadServerTimeout, partitionHoldTimeout, trash, replicaSetsPerServer, DEFAULT_SERVERS_PER_HEARTBEAT_STEP);
     }
 
     public MetadataSettings(
@@ -68,12 +84,17 @@ public record MetadataSettings(
 
     public MetadataSettings withTrash(TrashSettings newTrash) {
         return new MetadataSettings(
-                chunkSizeBytes, leaseTimeout, deadServerTimeout, partitionHoldTimeout, newTrash, replicaSetsPerServer);
+                chunkSizeBytes, leaseTimeout, deadServerTimeout, partitionHoldTimeout, newTrash, replicaSetsPerServer, serversPerHeartbeatStep);
     }
 
     public MetadataSettings withReplicaSetsPerServer(int count) {
         return new MetadataSettings(
-                chunkSizeBytes, leaseTimeout, deadServerTimeout, partitionHoldTimeout, trash, count);
+                chunkSizeBytes, leaseTimeout, deadServerTimeout, partitionHoldTimeout, trash, count, serversPerHeartbeatStep);
+    }
+
+    public MetadataSettings withServersPerHeartbeatStep(int count) {
+        return new MetadataSettings(
+                chunkSizeBytes, leaseTimeout, deadServerTimeout, partitionHoldTimeout, trash, replicaSetsPerServer, count);
     }
 
     private static void checkTimeout(String name, Duration timeout) {

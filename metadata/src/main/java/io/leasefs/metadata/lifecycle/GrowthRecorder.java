@@ -57,7 +57,8 @@ public final class GrowthRecorder {
         }
         isScanning = true;
         scanStartNanoTime = nanoTime;
-        nextScanNanoTime = nanoTime + INTERVAL_NANOS;
+        // A file would otherwise seem to stop growing between two heartbeats.
+        nextScanNanoTime = nanoTime + INTERVAL_NANOS + flushes.getAddedDelayNanos();
         fileIds = state.getOpenFiles().listAllFileIds();
         visitedCount = 0;
         hasGrowth = false;

@@ -12,6 +12,7 @@ import io.leasefs.metadata.namespace.TrashEditor;
 import io.leasefs.metadata.namespace.TrashEntry;
 import io.leasefs.metadata.namespace.TrashIndex;
 import io.leasefs.metadata.namespace.TreeMeasurement;
+import io.leasefs.metadata.report.ReportTiming;
 import io.leasefs.metadata.storage.ClusterSpace;
 import io.leasefs.metadata.storage.LeaderContext;
 import io.leasefs.metadata.wire.Edit;
@@ -66,7 +67,7 @@ public final class LifecycleManager {
         this.clock = clock;
         scanner = new RetentionScanner(namespace);
         purger = new TrashPurger(
-                state, settings.trash(), heapLimits, new ShortageEstimator(spaceSupplier, settings.chunkSizeBytes()));
+                state, settings.trash(), heapLimits, new ShortageEstimator(spaceSupplier, settings.chunkSizeBytes()), new ReportTiming(state, settings));
     }
 
     /** Runs at each tick of the lease clock, while the leader serves clients. */

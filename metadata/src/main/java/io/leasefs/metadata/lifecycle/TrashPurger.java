@@ -10,11 +10,13 @@ import io.leasefs.metadata.namespace.TrashEditor;
 import io.leasefs.metadata.namespace.TrashEntry;
 import io.leasefs.metadata.namespace.TrashIndex;
 import io.leasefs.metadata.namespace.TrashUsage;
+import io.leasefs.metadata.report.ReportTiming;
 import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.TrashStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -38,6 +40,7 @@ final class TrashPurger {
 
     private final MetadataState state;
     private final TrashIndex trash;
+    private final ReportTiming timing;
     private final HeapLimits heapLimits;
     private final TrashSettings settings;
     private final ShortageEstimator estimator;
@@ -48,7 +51,8 @@ final class TrashPurger {
     private long nextWarningMillis;
     private long heapAlertEndMillis = Long.MIN_VALUE;
 
-    TrashPurger(MetadataState state, TrashSettings settings, HeapLimits heapLimits, ShortageEstimator estimator) {
+    TrashPurger(MetadataState state, TrashSettings settings, HeapLimits heapLimits, ShortageEstimator estimator, ReportTiming timing) {
+        this.timing = timing;
         this.state = state;
         this.trash = state.getNamespace().getTrash();
         this.heapLimits = heapLimits;
@@ -65,8 +69,10 @@ final class TrashPurger {
             if (shortageBytes > 0) {
                 spaceReturnEndMillis = clockMillis + SPACE_RETURN_MILLIS;
             }
+            // The deletes wait for one heartbeat, and the freed space for the next.
+            long evictionIntervalMillis = EVICTION_INTERVAL_MILLIS + 2 * TimeUnit.NANOSECONDS.toMillis(timing.getAddedNanos());
             nextSpaceCheckMillis =
-                    clockMillis + (shortageBytes > 0 ? EVICTION_INTERVAL_MILLIS : SPACE_CHECK_INTERVAL_MILLIS);
+                    clockMillis + (shortageBytes > 0 ? evictionIntervalMillis : SPACE_CHECK_INTERVAL_MILLIS);
         }
         var entryIds = new ArrayList<Long>();
         for (TrashEntry entry : Iterables.limit(trash.getEntries(), TrashEditor.MAX_PURGES_PER_EDIT)) {

@@ -14,10 +14,14 @@ import java.util.SequencedSet;
 public final class PositionAnnouncer {
     private static final long INTERVAL_NANOS = 1_000_000_000;
 
+    /** The acceptances of a new term share the link with all clients' retries. 2,500 servers take a second. */
+    private static final int MAX_MESSAGES_PER_TICK = 256;
+
     private final LeaderScope scope;
     private final SequencedSet<ReportStream> pendingStreams = new LinkedHashSet<>();
     private final PacedWork announcements;
     private long nextRoundNanos;
+    private int sentCountInTick;
 
     public PositionAnnouncer(LeaderScope scope) {
         this.scope = scope;
@@ -33,20 +37,22 @@ public final class PositionAnnouncer {
         if (scope.getNanos() >= nextRoundNanos && pendingStreams.isEmpty()) {
             nextRoundNanos = scope.getNanos() + INTERVAL_NANOS;
             scope.directory().getServers().forEach(server -> pendingStreams.add(server.getStream()));
-            announcements.handleItems(pendingStreams.size());
         }
+        sentCountInTick = 0;
+        announcements.handleItems(pendingStreams.size());
     }
 
     /** A server that has accepted the term gets the position with the answer to its next heartbeat. */
     private boolean announceToStreams(int streamCount) {
-        for (int count = 0; count < streamCount; count++) {
+        for (int count = 0; count < streamCount && sentCountInTick < MAX_MESSAGES_PER_TICK; count++) {
             ReportStream stream = pendingStreams.removeFirst();
             if (stream.isResponsive() && !stream.hasAcceptedTerm(scope.term())) {
+                sentCountInTick++;
                 scope.commands().sendPosition(stream);
             } else {
                 scope.commands().addDeferredCommand(stream, _ -> {});
             }
         }
-        return true;
+        return sentCountInTick < MAX_MESSAGES_PER_TICK;
     }
 }

@@ -206,9 +206,10 @@ public final class RecordingMonitor {
         if (file.isRecovering()) {
             return RECOVERING;
         }
+        long maxSilenceMillis = MAX_SILENCE_MILLIS + TimeUnit.NANOSECONDS.toMillis(flushes.getAddedDelayNanos());
         History history = flushes.findHistory(file.id());
         if (history != null && !history.isLowerBound()) {
-            return getAgeMillis(history) > MAX_SILENCE_MILLIS ? STALLED : FLUSHING;
+            return getAgeMillis(history) > maxSilenceMillis ? STALLED : FLUSHING;
         }
         FeedRecord feed = state.getFeeds().findFeed(file.id());
         // Only the oldest open file of a feed is expected to flush. A later one was opened ahead of its start time.
@@ -216,9 +217,9 @@ public final class RecordingMonitor {
             return OPENED;
         }
         if (history != null) {
-            return getAgeMillis(history) > MAX_SILENCE_MILLIS ? STALLED : FLUSHING;
+            return getAgeMillis(history) > maxSilenceMillis ? STALLED : FLUSHING;
         }
-        return feed != null && getAgeMillis(feed) > MAX_SILENCE_MILLIS ? NEVER_STARTED : OPENED;
+        return feed != null && getAgeMillis(feed) > maxSilenceMillis ? NEVER_STARTED : OPENED;
     }
 
     /** Returns null if the feed has an open file, or is not listed. Deleting the file that names a feed dismisses it. */

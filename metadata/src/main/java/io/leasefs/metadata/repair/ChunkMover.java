@@ -154,7 +154,7 @@ public final class ChunkMover {
                 List.of());
         var move = new Move(source, target);
         boolean isStarted = copies.tryStartCopyTo(target, request, stream -> {
-            move.expiryNanos = scope.getNanos() + REPORT_DELAY_NANOS;
+            move.expiryNanos = scope.getNanos() + REPORT_DELAY_NANOS + scope.getAddedHeartbeatNanos();
             movedReplicaCount += stream == null ? 0 : 1;
         });
         if (isStarted) {

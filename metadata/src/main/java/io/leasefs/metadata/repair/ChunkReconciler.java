@@ -3,8 +3,10 @@ package io.leasefs.metadata.repair;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.placement.Topology;
+import io.leasefs.metadata.report.ChunkHolders;
 import io.leasefs.metadata.report.ChunkReplicas;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ReportStream;
@@ -26,19 +28,10 @@ import java.util.stream.Stream;
  * The result depends on the current state alone, never on the event that caused the call, so any call may be
  * repeated or replaced by a later one.
  *
- * <p>Seals and fences are sent at once. Deletes and copies wait for a complete view, and no replica of a nonempty
+ * <p>Fences are sent at once, and so are seals unless nobody waits for them. Deletes and copies wait for a complete view, and no replica of a nonempty
  * chunk is deleted unless three others are confirmed in this term.
  */
 final class ChunkReconciler {
-    /** When the replicas of an empty chunk get their seals. Each depends on no other replica of that chunk. */
-    enum EmptySeals {
-        AT_ONCE,
-        /** With their servers' next messages. */
-        DEFERRED,
-        /** Not in this call, because it follows the answer to one seal, and the others are in transit. */
-        OMITTED
-    }
-
     private final LeaderScope scope;
     private final BooleanSupplier isViewComplete;
     private final RepairQueue queue;
@@ -68,10 +61,6 @@ final class ChunkReconciler {
 
     /** @param mayCopy true only for calls in the order of the repair queue, so that fewest replicas go first */
     void reconcileChunk(ChunkId chunkId, boolean mayCopy) {
-        reconcileChunk(chunkId, mayCopy, EmptySeals.AT_ONCE);
-    }
-
-    void reconcileChunk(ChunkId chunkId, boolean mayCopy, EmptySeals emptySeals) {
         ChunkReplicas replicas = scope.replicas().getReplicas(chunkId);
         FileInode file = scope.state().getNamespace().findFile(chunkId.fileId());
         List<TrackedReplica> unknownReplicas = List.of();
@@ -90,9 +79,7 @@ final class ChunkReconciler {
         } else if (file.isChunkSealed(chunkId.chunkIndex())) {
             var chunk = new SealedChunkState(scope.term().getGeneration(), file, chunkId.chunkIndex(), replicas);
             unknownReplicas = chunk.unknownReplicas;
-            if (chunk.requiredCount > 0 || emptySeals != EmptySeals.OMITTED) {
-                sealReplicas(chunkId, chunk, chunk.requiredCount == 0 && emptySeals == EmptySeals.DEFERRED);
-            }
+            sealReplicas(chunkId, chunk);
             if (isViewComplete.getAsBoolean()) {
                 removeExcessReplicas(chunkId, chunk);
                 copyPlanner.updateQueue(chunkId, chunk, mayCopy);
@@ -189,7 +176,12 @@ final class ChunkReconciler {
         }
     }
 
-    private void sealReplicas(ChunkId chunkId, SealedChunkState chunk, boolean isDeferred) {
+    private void sealReplicas(ChunkId chunkId, SealedChunkState chunk) {
+        List<ReportStream> unreportedHolders = ChunkHolders.listUnreportedHolders(scope.replicas(), chunkId);
+        boolean isDeferred = canDeferSeals(chunk, unreportedHolders);
+        if (!isDeferred) {
+            unreportedHolders.stream().filter(ReportStream::isResponsive).forEach(scope.commands()::sendPosition);
+        }
         for (TrackedReplica replica : chunk.unsealedReplicas) {
             if (retention.maySeal(chunk, replica)) {
                 sendSeal(
@@ -200,6 +192,22 @@ final class ChunkReconciler {
         chunk.unclassifiedHolders.forEach(holder -> sendSeal(holder, chunkId, chunk, chunk.endOffset, false));
         chunk.listDisplacedReplicas()
                 .forEach(replica -> sendSeal(replica.stream(), chunkId, chunk, chunk.endOffset, false));
+    }
+
+    /**
+     * A copy needs a sealed source, so the seals are urgent unless three responsive servers hold the chunk as its writer left it. So is a
+     * seal that cuts bytes, because it relies on other replicas that exist now.
+     */
+    private static boolean canDeferSeals(SealedChunkState chunk, List<ReportStream> unreportedHolders) {
+        if (chunk.requiredCount == 0) {
+            return true;
+        }
+        Stream<ReportStream> unsealedHolders = chunk.expectedReplicas.stream().map(TrackedReplica::stream);
+        return chunk.unsealedReplicas.stream().allMatch(chunk::isAsWriterLeftIt)
+                && Streams.concat(chunk.currentHolders.stream(), unsealedHolders, unreportedHolders.stream())
+                                .filter(holder -> holder.isResponsive() && !holder.getServer().isDecommissioned())
+                                .count()
+                        >= chunk.requiredCount;
     }
 
     private void sendSeal(
@@ -213,7 +221,7 @@ final class ChunkReconciler {
                     .setEndOffset(chunk.endOffset)
                     .setReportedEndOffset(redundantEndOffset);
             if (isDeferred) {
-                scope.commands().addDeferredCommand(stream, command -> command.addSeals(seal));
+                scope.commands().addDeferredSeal(stream, seal.build());
             } else {
                 scope.commands().addCommand(stream, command -> command.addSeals(seal));
             }

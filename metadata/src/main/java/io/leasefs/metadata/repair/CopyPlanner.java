@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.repair.CopyRequest.Source;
+import io.leasefs.metadata.report.ChunkHolders;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.ReportStream;
 import io.leasefs.metadata.report.ServerState;
@@ -62,13 +63,16 @@ final class CopyPlanner {
         long nowNanos = scope.getNanos();
         RepairQueue.Entry entry = queue.findEntry(chunkId);
         List<ReportStream> holders = new ArrayList<>(chunk.currentHolders);
+        holders.addAll(ChunkHolders.listUnreportedHolders(scope.replicas(), chunkId));
+        // The first report, the seal and the report of the seal may each wait for a heartbeat.
+        long sealTimeoutNanos = SEAL_TIMEOUT_NANOS + 3 * scope.getAddedHeartbeatNanos();
         int drainingCount = chunk.drainingHolders.size();
         for (TrackedReplica replica : chunk.expectedReplicas) {
             ReportStream holder = replica.stream();
             if (holder.getServer().isDecommissioned()) {
                 drainingCount++;
             } else if (entry == null
-                    || nowNanos - entry.queuedNanos < SEAL_TIMEOUT_NANOS
+                    || nowNanos - entry.queuedNanos < sealTimeoutNanos
                     || !holder.isResponsive()
                     || !retention.maySeal(chunk, replica)) {
                 holders.add(holder);
@@ -108,7 +112,7 @@ final class CopyPlanner {
      * alone does not count, because it would copy a large part of the cluster each time.
      */
     private boolean queueLastReachableReplica(ChunkId chunkId, SealedChunkState chunk, boolean mayCopy) {
-        List<ReportStream> holders = listAllHolders(chunk);
+        List<ReportStream> holders = listAllHolders(chunkId, chunk);
         if (chunk.requiredCount == 0
                 || holders.stream().noneMatch(holder -> holder.getServer().isAbsent())) {
             return false;
@@ -127,10 +131,11 @@ final class CopyPlanner {
         return true;
     }
 
-    private static List<ReportStream> listAllHolders(SealedChunkState chunk) {
+    private List<ReportStream> listAllHolders(ChunkId chunkId, SealedChunkState chunk) {
         List<ReportStream> holders = new ArrayList<>(chunk.currentHolders);
         chunk.expectedReplicas.forEach(replica -> holders.add(replica.stream()));
         holders.addAll(chunk.drainingHolders);
+        holders.addAll(ChunkHolders.listUnreportedHolders(scope.replicas(), chunkId));
         return holders;
     }
 
@@ -150,7 +155,7 @@ final class CopyPlanner {
                 file,
                 chunkId.chunkIndex(),
                 scope.replicas().getReplicas(chunkId));
-        List<ReportStream> holders = listAllHolders(chunk);
+        List<ReportStream> holders = listAllHolders(chunkId, chunk);
         boolean hasSilentHolder = holders.removeIf(holder -> !holder.isResponsive());
         if (!(hasSilentHolder || hasLostReplica)
                 || holders.size() != 1

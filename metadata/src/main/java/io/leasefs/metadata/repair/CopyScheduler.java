@@ -276,11 +276,12 @@ public final class CopyScheduler {
 
     private void updateWindow() {
         if (scope.getNanos() >= nextWindowUpdateNanos) {
-            nextWindowUpdateNanos = scope.getNanos() + CopyWindow.UPDATE_INTERVAL_NANOS;
-            window.updateSize(scope.directory().getServers().stream()
+            boolean isCongested = window.updateSize(scope.directory().getServers().stream()
                     .filter(ServerState::isResponsive)
                     .mapToLong(server -> server.getUsage().getCommitNanos())
                     .toArray());
+            // A tenth of the heartbeats shows congestion, but its end shows only in nearly all.
+            nextWindowUpdateNanos = scope.getNanos() + CopyWindow.UPDATE_INTERVAL_NANOS + (isCongested ? scope.getAddedHeartbeatNanos() : 0);
         }
     }
 

@@ -29,8 +29,11 @@ final class CopyWindow {
         return activeCount < size;
     }
 
-    /** @param commitNanos a recent commit latency of each responsive server, or 0 if it has none */
-    void updateSize(long[] commitNanos) {
+    /**
+     * @param commitNanos a recent commit latency of each responsive server, or 0 if it has none
+     * @return whether that latency was too high
+     */
+    boolean updateSize(long[] commitNanos) {
         int minSize = Math.max(MIN_SIZE, commitNanos.length / SERVERS_PER_INITIAL_COPY);
         long[] samples =
                 Arrays.stream(commitNanos).filter(nanos -> nanos > 0).sorted().toArray();
@@ -38,7 +41,8 @@ final class CopyWindow {
         if (size <= minSize) {
             baselineNanos += (p90Nanos - baselineNanos) / (baselineNanos == 0 ? 1 : BASELINE_UPDATE_COUNT);
         }
-        if (p90Nanos > 2 * baselineNanos + LATENCY_MARGIN_NANOS) {
+        boolean isCongested = p90Nanos > 2 * baselineNanos + LATENCY_MARGIN_NANOS;
+        if (isCongested) {
             size /= 2;
         } else if (!hasLimitedCopies) {
             size -= size / 8;
@@ -50,5 +54,6 @@ final class CopyWindow {
         size = Math.max(minSize, size);
         hadLimitedCopies = hasLimitedCopies;
         hasLimitedCopies = false;
+        return isCongested;
     }
 }

@@ -6,7 +6,6 @@ import io.leasefs.metadata.alert.AlertKind;
 import io.leasefs.metadata.alert.Alerts;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.Namespace;
-import io.leasefs.metadata.repair.ChunkReconciler.EmptySeals;
 import io.leasefs.metadata.report.LeaderScope;
 import io.leasefs.metadata.report.LocationSweeper;
 import io.leasefs.metadata.report.ReportStream;
@@ -113,7 +112,7 @@ public final class RepairManager implements LocationSweeper.FindingListener {
 
     /** Reconciles a chunk for which nobody waits. */
     public void revisitChunk(ChunkId chunkId) {
-        reconciler.reconcileChunk(chunkId, false, EmptySeals.DEFERRED);
+        reconcileChunk(chunkId);
     }
 
     private void reconcileChunk(ChunkId chunkId) {
@@ -139,10 +138,15 @@ public final class RepairManager implements LocationSweeper.FindingListener {
             delayedCloses.onReplicaRemoved(chunkId);
         }
         if ((state == ReplicaState.STALE || state == ReplicaState.REMOVED) && isSealedEmpty(chunkId) && !isClosed) {
-            reconciler.reconcileChunk(chunkId, false, EmptySeals.OMITTED);
+            reconcileChunk(chunkId);
         } else {
             markChanged(chunkId);
         }
+    }
+
+    /** Treats a replica as lost whose server has disconnected before it reported the replica. */
+    public void onFirstReportLost(ChunkId chunkId) {
+        delayedCloses.onReplicaRemoved(chunkId);
     }
 
     /** Reports a chunk that the log has just sealed, cut or deleted. */

@@ -10,6 +10,7 @@ import io.leasefs.protocol.PipelineIds;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.CopyReplica;
 import io.leasefs.protocol.wire.Progress;
+import io.leasefs.protocol.wire.ReplicaReport;
 import io.leasefs.protocol.wire.ReplicaState;
 import java.util.ArrayList;
 import java.util.List;
@@ -97,6 +98,15 @@ final class SealedChunkState {
                                 && !primary.isDuplicate()
                                 && primary.getChunkVersion().isOfOtherHistory(replica.getChunkVersion())))
                 .toList();
+    }
+
+    /** Returns whether an unsealed replica is intact and unfenced, and has reported no byte outside the sealed extent. */
+    boolean isAsWriterLeftIt(TrackedReplica replica) {
+        ReplicaReport report = replica.report();
+        return report.getHasWriterVersion()
+                && !report.getIsDamaged()
+                && (!replica.hasData()
+                        || (report.getDurable().getStartOffset() >= startOffset && report.getDurable().getEndOffset() <= endOffset));
     }
 
     boolean isCoveredBy(TrackedReplica replica) {

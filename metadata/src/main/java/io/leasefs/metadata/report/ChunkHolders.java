@@ -6,6 +6,7 @@ import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.wire.AddChunk;
 import io.leasefs.protocol.wire.ReplicaState;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Finds the servers that hold a whole chunk, sealed or not. The result describes health, and licenses no deletion. */
@@ -32,10 +33,15 @@ public final class ChunkHolders {
     public static List<ReportStream> listPresumedHolders(ReplicaIndex index, FileInode file, int chunkIndex) {
         return Stream.concat(
                         listHolders(index, file, chunkIndex).stream(),
-                        index.pendingReports.getStreams(new ChunkId(file.id(), chunkIndex)).stream()
-                                .filter(holder -> holder.getServer().isMember()))
+                        listUnreportedHolders(index, new ChunkId(file.id(), chunkIndex)).stream())
                 .distinct()
                 .toList();
+    }
+
+    /** Returns the members on which a writer has created the chunk, and whose first report of it is still in transit. */
+    public static List<ReportStream> listUnreportedHolders(ReplicaIndex index, ChunkId chunkId) {
+        Set<ReportStream> streams = index.pendingReports.getStreams(chunkId);
+        return streams.isEmpty() ? List.of() : streams.stream().filter(holder -> holder.getServer().isMember()).toList();
     }
 
     /**

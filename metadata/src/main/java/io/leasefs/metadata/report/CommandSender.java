@@ -6,15 +6,27 @@ import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.FenceReplica;
 import io.leasefs.protocol.wire.LeaderTerm;
 import io.leasefs.protocol.wire.ReportCommand;
+import io.leasefs.protocol.wire.SealReplica;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.Consumer;
 
-/** Batches a leader's commands into one message per server and turn of the loop. */
+/** Batches a leader's commands into one message per server and turn of the loop, or per heartbeat if nobody waits for them. */
 public final class CommandSender {
     private static final int MAX_ITEMS_PER_COMMAND = 4096;
+
+    private record SealKey(long fileId, int chunkIndex, long version, long endOffset) {}
+
+    /** The deferred seals of one stream whose effects cannot have been reported yet. */
+    private static final class RecentSeals {
+        Set<SealKey> sinceLastHeartbeat = new HashSet<>();
+        Set<SealKey> inLastAnswer = Set.of();
+    }
 
     private final EventLoop loop;
     private final MetadataState state;
@@ -22,6 +34,7 @@ public final class CommandSender {
     private final LeaderTerm term;
     private final Map<ReportStream, ReportCommand.Builder> pendingCommands = new LinkedHashMap<>();
     private final SequencedSet<ReportStream> urgentStreams = new LinkedHashSet<>();
+    private final Map<ReportStream, RecentSeals> recentSealsByStream = new HashMap<>();
     private boolean isClosed;
     private boolean isSuspended;
 
@@ -32,7 +45,7 @@ public final class CommandSender {
         this.term = term;
     }
 
-    /** Sends the term and the applied position, unless the stream is closed or congested. */
+    /** Sends the term and the applied position, unless the stream is closed or congested. The server then sends its routine changes. */
     public void sendPosition(ReportStream stream) {
         addCommand(stream, _ -> {});
     }
@@ -53,7 +66,7 @@ public final class CommandSender {
      * @return false if the stream is closed or congested; the caller tries again later
      */
     public boolean addCommand(ReportStream stream, Consumer<ReportCommand.Builder> appender) {
-        if (!addDeferredCommand(stream, appender)) {
+        if (!addDeferredCommand(stream, command -> appender.accept(command.clearIsDeferred()))) {
             return false;
         }
         if (urgentStreams.isEmpty()) {
@@ -71,12 +84,38 @@ public final class CommandSender {
         if (isClosed || isSuspended || directory.isSuspended(stream.getServer()) || !stream.isWritable()) {
             return false;
         }
-        ReportCommand.Builder command = pendingCommands.computeIfAbsent(stream, _ -> ReportCommand.newBuilder());
+        ReportCommand.Builder command = pendingCommands.computeIfAbsent(stream, _ -> ReportCommand.newBuilder().setIsDeferred(true));
         appender.accept(command);
         if (countItems(command) >= MAX_ITEMS_PER_COMMAND) {
             flushCommands(stream);
         }
         return true;
+    }
+
+    /** Defers {@code seal}, unless an equal one still waits for a heartbeat, or its report does. */
+    public void addDeferredSeal(ReportStream stream, SealReplica seal) {
+        var key = new SealKey(seal.getFileId(), seal.getChunkIndex(), seal.getVersion(), seal.getEndOffset());
+        RecentSeals seals = recentSealsByStream.get(stream);
+        boolean isRepeated = seals != null && (seals.sinceLastHeartbeat.contains(key) || seals.inLastAnswer.contains(key));
+        if (!isRepeated && addDeferredCommand(stream, command -> command.addSeals(seal))) {
+            recentSealsByStream.computeIfAbsent(stream, _ -> new RecentSeals()).sinceLastHeartbeat.add(key);
+        }
+    }
+
+    /** Sends the deferred items of {@code stream}. */
+    public void answerHeartbeat(ReportStream stream) {
+        flushCommands(stream);
+        recentSealsByStream.computeIfPresent(stream, (_, seals) -> {
+            seals.inLastAnswer = seals.sinceLastHeartbeat;
+            seals.sinceLastHeartbeat = new HashSet<>();
+            return seals.inLastAnswer.isEmpty() ? null : seals;
+        });
+    }
+
+    /** Drops the unsent items of a closed stream. */
+    public void removeStream(ReportStream stream) {
+        pendingCommands.remove(stream);
+        recentSealsByStream.remove(stream);
     }
 
     /** While it is suspended, the sender refuses commands as if every stream were congested. */
@@ -104,8 +143,7 @@ public final class CommandSender {
         }
     }
 
-    /** Sends what is pending for {@code stream}, or drops it if the stream is closed. */
-    public void flushCommands(ReportStream stream) {
+    private void flushCommands(ReportStream stream) {
         ReportCommand.Builder command = pendingCommands.remove(stream);
         if (command == null) {
             return;

@@ -94,11 +94,13 @@ public final class FlushTracker implements StateListener {
             .build();
     private final EventLoop loop;
     private final Namespace namespace;
+    private final ReportTiming timing;
     private final long startTimeMillis;
     private final long startNanoTime;
 
     /** Registers itself as a listener of {@code state}. */
-    public FlushTracker(EventLoop loop, MetadataState state) {
+    public FlushTracker(EventLoop loop, MetadataState state, ReportTiming timing) {
+        this.timing = timing;
         this.loop = loop;
         this.namespace = state.getNamespace();
         startTimeMillis = loop.getWallClockMillis();
@@ -107,6 +109,11 @@ public final class FlushTracker implements StateListener {
             entriesByFileId.put(fileId, new Entry(requireNonNull(namespace.findFile(fileId)), startNanoTime));
         }
         state.addListener(this);
+    }
+
+    /** Returns how much later than in a small cluster a flush may be reported. */
+    public long getAddedDelayNanos() {
+        return timing.getAddedNanos();
     }
 
     public void recordFlushes(CommittedFlushes flushes) {

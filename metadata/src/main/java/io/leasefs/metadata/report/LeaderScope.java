@@ -24,6 +24,11 @@ public record LeaderScope(
         return leaseClock.getAsLong();
     }
 
+    /** See {@link ReportTiming#getAddedNanos}. */
+    public long getAddedHeartbeatNanos() {
+        return directory.getTiming().getAddedNanos();
+    }
+
     public void proposeEdit(Edit.Builder edit, Consumer<MetadataResponse> callback) {
         editProposer.accept(edit.build(), callback);
     }

@@ -1,25 +1,27 @@
 package io.leasefs.metadata.report;
 
-import com.google.common.collect.HashMultimap;
+import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.LogOrders;
+import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.LogPosition;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * The replicas of new chunks whose first report is still in transit. A writer logs a chunk once all members have created
- * it, and that edit can overtake their reports. A server sends its changes before a heartbeat, so no report is in transit
+ * it, and their reports wait for a heartbeat. A server sends its changes before a heartbeat, so no report is in transit
  * after a heartbeat whose {@code seen_position} has reached the edit.
  */
 final class PendingReports {
     private record LoggedChunk(ChunkId chunkId, LogPosition position) {}
 
-    private final SetMultimap<ChunkId, ReportStream> streamsByChunk = HashMultimap.create();
+    private final SetMultimap<ChunkId, ReportStream> streamsByChunk = MultimapBuilder.hashKeys().linkedHashSetValues(Protocols.REPLICA_COUNT).build();
     private final Map<ReportStream, Deque<LoggedChunk>> chunksByStream = new HashMap<>();
 
     void expectReport(ReportStream stream, ChunkId chunkId, LogPosition position) {
@@ -43,10 +45,14 @@ final class PendingReports {
         }
     }
 
-    void removeStream(ReportStream stream) {
+    void removeStream(ReportStream stream, Consumer<ChunkId> lossListener) {
         Deque<LoggedChunk> chunks = chunksByStream.remove(stream);
         if (chunks != null) {
-            chunks.forEach(chunk -> streamsByChunk.remove(chunk.chunkId(), stream));
+            for (LoggedChunk chunk : chunks) {
+                if (streamsByChunk.remove(chunk.chunkId(), stream)) {
+                    lossListener.accept(chunk.chunkId());
+                }
+            }
         }
     }
 

@@ -17,6 +17,9 @@ public interface ReportListener {
 
     default void onStreamClosed(ReportStream stream) {}
 
+    /** Reports that a stream has closed before it reported its replica of a logged chunk. */
+    default void onFirstReportLost(ChunkId chunkId) {}
+
     /** Reports the arrival of a heartbeat. */
     default void onHeartbeat(ReportStream stream) {}
 

@@ -9,6 +9,7 @@ import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.work.WorkQueue;
 import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.LogOrders;
+import io.leasefs.protocol.report.HeartbeatSchedule;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;
 import io.leasefs.protocol.runtime.EventLoop;
@@ -23,6 +24,7 @@ import io.leasefs.protocol.wire.ServerHello;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +46,9 @@ import org.slf4j.LoggerFactory;
 public final class ReportReceiver {
     private static final Logger LOG = LoggerFactory.getLogger(ReportReceiver.class);
 
-    private static final long SILENCE_TIMEOUT_NANOS = 2_000_000_000L;
+    /** A server is silent once its heartbeat is this late. */
+    private static final long MAX_HEARTBEAT_DELAY_NANOS = 1_500_000_000L;
+
     /** This timeout is far longer than the time that a commit needs to reach a healthy follower. */
     private static final long MAX_LOG_LAG_NANOS = 1_000_000_000L;
 
@@ -177,7 +181,7 @@ public final class ReportReceiver {
             long silenceNanos = nowNanos - stream.lastMessageNanos;
             if (silenceNanos > CONNECTION_TIMEOUT_NANOS) {
                 closeStream(stream);
-            } else if (silenceNanos > SILENCE_TIMEOUT_NANOS) {
+            } else if (silenceNanos > stream.heartbeatIntervalNanos + MAX_HEARTBEAT_DELAY_NANOS) {
                 directory.setResponsive(server, false);
             }
         }
@@ -215,7 +219,7 @@ public final class ReportReceiver {
         receiveMessage(stream, message);
         if (isAhead(stream.seenPosition)) {
             // The first pull may wait for the log, and the server sends no heartbeat until it has an answer.
-            stream.answerHeartbeat(membershipSource.get());
+            answerHeartbeat(stream);
         }
         listener.onStreamOpened(stream);
         return stream;
@@ -230,14 +234,22 @@ public final class ReportReceiver {
             directory.updateUsage(stream.getServer(), message.getHeartbeat().getUsage());
             message.getHeartbeat().getActiveLeasesList().forEach(listener::onLeaseActive);
             flushObserver.accept(message.getHeartbeat().getFlushes());
-            listener.onHeartbeat(stream);
-            if (stream.isWritable()) {
-                stream.answerHeartbeat(membershipSource.get());
-            }
+            stream.heartbeatIntervalNanos = TimeUnit.MILLISECONDS.toNanos(HeartbeatSchedule.clampIntervalMillis(message.getHeartbeat().getIntervalMillis()));
         }
         stream.heldMessages.add(message);
         updateHeldBytes(stream, computeHeldBytes(message));
         drainMessages(stream);
+        // The commands that the changes have caused share the packet of the answer, as does TCP's acknowledgement.
+        if (message.hasHeartbeat() && stream.isOpen) {
+            listener.onHeartbeat(stream);
+            if (stream.isWritable()) {
+                answerHeartbeat(stream);
+            }
+        }
+    }
+
+    private void answerHeartbeat(ReportStream stream) {
+        stream.answerHeartbeat(membershipSource.get(), directory.getTiming().getInterval());
     }
 
     private void checkPosition(ReportStream stream) {
@@ -308,12 +320,6 @@ public final class ReportReceiver {
         switch (message.getBodyCase()) {
             case CHANGES -> applyReports(stream, message.getChanges().getReplicasList());
             case SLICE -> startSlice(stream, message);
-            case HEARTBEAT -> {
-                replicas.pendingReports.recordHeartbeat(stream, message.getSeenPosition());
-                if (stream.isReportComplete && message.getHeartbeat().getSealedDigest() != stream.sealedDigest) {
-                    rejectStream(stream, "its sealed_digest differs from the digest of its reported replicas");
-                }
-            }
             case TERM_ACCEPTED -> stream.acceptedTerm = message.getTermAccepted();
             case TERM_REJECTED -> listener.onTermRejected(stream, message.getTermRejected());
             case FENCE_RESULTS -> listener.onFenceResults(stream, message.getFenceResults());
@@ -321,6 +327,12 @@ public final class ReportReceiver {
             case SCAN_RESULT -> listener.onScanResult(message.getScanResult());
             case HELLO -> slicePuller.requestSlice(stream, 0);
             case BODY_NOT_SET -> {}
+        }
+        if (message.hasHeartbeat() && stream.isOpen) {
+            replicas.pendingReports.recordHeartbeat(stream, message.getSeenPosition());
+            if (stream.isReportComplete && message.getHeartbeat().getSealedDigest() != stream.sealedDigest) {
+                rejectStream(stream, "its sealed_digest differs from the digest of its reported replicas");
+            }
         }
     }
 
@@ -399,7 +411,7 @@ public final class ReportReceiver {
             streamsAwaitingLog.remove(stream.heldMessages.element().getSeenPosition(), stream);
         }
         directory.closeStream(stream);
-        replicas.pendingReports.removeStream(stream);
+        replicas.pendingReports.removeStream(stream, listener::onFirstReportLost);
         listener.onStreamClosed(stream);
         slicePuller.finishPull(stream);
     }

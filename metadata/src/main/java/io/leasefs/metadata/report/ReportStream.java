@@ -1,11 +1,13 @@
 package io.leasefs.metadata.report;
 
+import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.wire.LeaderTerm;
 import io.leasefs.protocol.wire.LogPosition;
 import io.leasefs.protocol.wire.Membership;
 import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.ReportMessage;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -15,11 +17,8 @@ import java.util.Deque;
  * declared dead or removed.
  */
 public final class ReportStream {
-    /**
-     * Not every heartbeat is answered: a chunk server tolerates 20 unanswered ones, and in a large cluster the answers
-     * would be most of all messages.
-     */
-    private static final int HEARTBEATS_PER_ANSWER = 4;
+    /** More frequent heartbeats are not all answered. A chunk server tolerates 10 s without an answer. */
+    private static final long ANSWER_INTERVAL_NANOS = 2_000_000_000L;
 
     final Connection<ReportCommand> connection;
 
@@ -31,6 +30,10 @@ public final class ReportStream {
     long sealedDigest;
     long lastSlicedFileId;
     long lastMessageNanos;
+
+    /** The interval that the last heartbeat has stated. */
+    long heartbeatIntervalNanos = Protocols.REPORT_HEARTBEAT_INTERVAL.toNanos();
+
     boolean isOpen = true;
     boolean isRetired;
     boolean isReportComplete;
@@ -48,7 +51,8 @@ public final class ReportStream {
 
     private final ServerState server;
 
-    private int heartbeatCount;
+    private long nanosUntilAnswer;
+    private Duration announcedInterval = Duration.ZERO;
     private Membership announcedMembership = Membership.getDefaultInstance();
 
     ReportStream(Connection<ReportCommand> connection, ServerState server) {
@@ -101,13 +105,19 @@ public final class ReportStream {
         return isOpen && connection.isWritable();
     }
 
-    void answerHeartbeat(Membership membership) {
+    void answerHeartbeat(Membership membership, Duration interval) {
         ReportCommand.Builder answer = ReportCommand.newBuilder();
         if (!membership.equals(announcedMembership)) {
             announcedMembership = membership;
             answer.setMembership(membership);
         }
-        if (heartbeatCount++ % HEARTBEATS_PER_ANSWER == 0 || answer.hasMembership()) {
+        if (!interval.equals(announcedInterval)) {
+            announcedInterval = interval;
+            answer.setHeartbeatIntervalMillis((int) interval.toMillis());
+        }
+        nanosUntilAnswer -= heartbeatIntervalNanos;
+        if (nanosUntilAnswer <= 0 || answer.hasMembership() || answer.getHeartbeatIntervalMillis() != 0) {
+            nanosUntilAnswer = ANSWER_INTERVAL_NANOS;
             sendCommand(answer.build());
         }
     }

@@ -17,11 +17,14 @@ final class ReportValidator {
         if (message.hasHello() != isFirstMessage) {
             return "hello must be the first message, and only the first";
         }
+        if (message.hasHeartbeat() && !message.hasChanges()) {
+            return message.getBodyCase() == ReportMessage.BodyCase.BODY_NOT_SET ? null : "only changes may accompany a heartbeat";
+        }
         return switch (message.getBodyCase()) {
             case HELLO -> findHelloViolation(message.getHello());
             case CHANGES -> findChangeViolation(message);
             case BODY_NOT_SET -> "the message has no known body";
-            case SLICE, HEARTBEAT, TERM_ACCEPTED, TERM_REJECTED, FENCE_RESULTS, COPY_RESULT, SCAN_RESULT -> null;
+            case SLICE, TERM_ACCEPTED, TERM_REJECTED, FENCE_RESULTS, COPY_RESULT, SCAN_RESULT -> null;
         };
     }
 

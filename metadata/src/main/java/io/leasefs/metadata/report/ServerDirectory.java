@@ -1,5 +1,6 @@
 package io.leasefs.metadata.report;
 
+import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.namespace.ChunkServerTable;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.placement.ReplicaPlacer;
@@ -11,7 +12,6 @@ import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.ServerHello;
 import io.leasefs.protocol.wire.ServerUsage;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import java.time.Duration;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
@@ -26,6 +26,7 @@ public final class ServerDirectory {
 
     private final Long2ObjectLinkedOpenHashMap<ServerState> servers = new Long2ObjectLinkedOpenHashMap<>();
     private final OfflineDisks offlineDisks;
+    private final ReportTiming timing;
     private final ChunkServerTable registrations;
     private final IntSupplier clusterVersion;
     private final long chunkSizeBytes;
@@ -39,12 +40,13 @@ public final class ServerDirectory {
     private @Nullable ReplicaSets replicaSets;
     private Set<Long> suspendedStorageIds = Set.of();
 
-    public ServerDirectory(MetadataState state, long chunkSizeBytes, Duration offlineDiskTimeout, LocationStore store) {
-        this.offlineDisks = new OfflineDisks(offlineDiskTimeout);
+    public ServerDirectory(MetadataState state, MetadataSettings settings, LocationStore store) {
+        this.offlineDisks = new OfflineDisks(settings.deadServerTimeout());
+        this.timing = new ReportTiming(state, settings);
         this.slots = store.slots;
         this.registrations = state.getChunkServers();
         this.clusterVersion = state::getClusterVersion;
-        this.chunkSizeBytes = chunkSizeBytes;
+        this.chunkSizeBytes = settings.chunkSizeBytes();
     }
 
     public @Nullable ServerState findServer(long storageId) {
@@ -70,6 +72,10 @@ public final class ServerDirectory {
 
     public long getChunkSizeBytes() {
         return chunkSizeBytes;
+    }
+
+    public ReportTiming getTiming() {
+        return timing;
     }
 
     public OfflineDisks getOfflineDisks() {

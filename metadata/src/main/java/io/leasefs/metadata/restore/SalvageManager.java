@@ -48,7 +48,7 @@ public final class SalvageManager implements StuckFiles {
 
     private static final int MAX_ALERT_COUNT = 20;
 
-    /** A chunk server that joined after the backup is unknown until it reconnects, which it tries every second. */
+    /** A chunk server that joined after the backup is unknown until it reconnects, which it tries every second or heartbeat interval. */
     private static final long SETTLING_DELAY_NANOS = 2_000_000_000L;
 
     private final SalvageScope salvage;
@@ -148,7 +148,7 @@ public final class SalvageManager implements StuckFiles {
                 || sweeper.isSweepPending()
                 || !salvage.absentServers().listNames().isEmpty()) {
             lastBusyNanos = scope.getNanos();
-        } else if (scope.getNanos() - lastBusyNanos >= SETTLING_DELAY_NANOS && !isEditInFlight) {
+        } else if (scope.getNanos() - lastBusyNanos >= getSettlingDelayNanos() && !isEditInFlight) {
             int generation = scope.term().getGeneration();
             isEditInFlight = true;
             scope.proposeEdit(
@@ -220,7 +220,7 @@ public final class SalvageManager implements StuckFiles {
                         .setPendingFileCount(pendingCount)
                         .setCause(wait.cause()));
         // Each new leader examines the lost replicas again, which needs no alert if it is brief.
-        if (salvage.needsSurvey() || scope.getNanos() - lastIdleNanos > 2 * SETTLING_DELAY_NANOS) {
+        if (salvage.needsSurvey() || scope.getNanos() - lastIdleNanos > 2 * getSettlingDelayNanos()) {
             status.addAlerts(createAlert(
                     AlertKind.SALVAGE_PENDING,
                     "The salvage after a loss of metadata is pending, with %d files. %s"
@@ -263,8 +263,12 @@ public final class SalvageManager implements StuckFiles {
                         .anyMatch(server -> server.getStream().getUntrackedReplicaCount() > 0);
     }
 
+    private long getSettlingDelayNanos() {
+        return SETTLING_DELAY_NANOS + scope.getAddedHeartbeatNanos();
+    }
+
     private boolean mayCopy() {
-        return isViewComplete.getAsBoolean() && scope.getNanos() - startNanos >= SETTLING_DELAY_NANOS;
+        return isViewComplete.getAsBoolean() && scope.getNanos() - startNanos >= getSettlingDelayNanos();
     }
 
     private boolean advanceSalvages(int maxCount) {

@@ -39,6 +39,11 @@ public final class LocationReader {
                 holders.add(replica.stream());
             }
         }
+        for (ReportStream holder : ChunkHolders.listUnreportedHolders(replicas, new ChunkId(file.id(), chunkIndex))) {
+            if (holders.stream().noneMatch(other -> other.getServer() == holder.getServer())) {
+                holders.add(holder);
+            }
+        }
         List<ServerEndpoint> locations = new ArrayList<>(holders.size());
         int responsiveCount = 0;
         for (ReportStream holder : holders) {

@@ -88,7 +88,7 @@ final class OpenChunkMonitor {
     }
 
     private void visitChunk(FileInode file, AddChunk chunk) {
-        int replicaCount = ChunkHolders.listHolders(scope.replicas(), file, chunk.getChunkIndex())
+        int replicaCount = ChunkHolders.listPresumedHolders(scope.replicas(), file, chunk.getChunkIndex())
                 .size();
         if (replicaCount == 0 && file.isSalvaging()) {
             // The salvage reports these bytes as missing, or names the servers that it waits for.

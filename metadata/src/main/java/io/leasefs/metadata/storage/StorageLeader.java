@@ -334,12 +334,17 @@ public final class StorageLeader implements ReportListener {
 
     @Override
     public void onStreamClosed(ReportStream stream) {
-        scope.commands().flushCommands(stream);
+        scope.commands().removeStream(stream);
+    }
+
+    @Override
+    public void onFirstReportLost(ChunkId chunkId) {
+        repair.onFirstReportLost(chunkId);
     }
 
     @Override
     public void onHeartbeat(ReportStream stream) {
-        scope.commands().flushCommands(stream);
+        scope.commands().answerHeartbeat(stream);
     }
 
     @Override

@@ -77,7 +77,7 @@ public final class StorageManager {
         this.loop = loop;
         this.settings = settings;
         this.state = state;
-        directory = new ServerDirectory(state, settings.chunkSizeBytes(), settings.deadServerTimeout(), locations);
+        directory = new ServerDirectory(state, settings, locations);
         replicas = new ReplicaIndex(state, directory, locations);
         receiver = new ReportReceiver(loop, workerPool, state, directory, replicas);
         sweeper = new LocationSweeper(loop, workerPool, directory, replicas);
@@ -88,7 +88,7 @@ public final class StorageManager {
         clock = new PauseTolerantClock(loop, TICK_INTERVAL_NANOS);
         tickTimer = loop.schedule(TICK_INTERVAL_NANOS, this::runTick);
         state.addListener(new ChangeListener());
-        flushTracker = new FlushTracker(loop, state);
+        flushTracker = new FlushTracker(loop, state, directory.getTiming());
         receiver.observeFlushes(flushTracker::recordFlushes);
         recordingMonitor = new RecordingMonitor(loop, state, flushTracker);
     }

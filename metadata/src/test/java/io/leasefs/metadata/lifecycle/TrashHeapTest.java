@@ -2,12 +2,14 @@ package io.leasefs.metadata.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.config.TrashSettings;
 import io.leasefs.metadata.namespace.HeapLimits;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.namespace.StateDriver;
 import io.leasefs.metadata.namespace.TrashEntry;
 import io.leasefs.metadata.namespace.TrashIndex;
+import io.leasefs.metadata.report.ReportTiming;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.InodeIds;
 import io.leasefs.protocol.wire.Alert;
@@ -39,7 +41,7 @@ class TrashHeapTest {
 
     @Test
     void deletionsEvictTheirOwnEntriesBelowTheNameLimit() throws IOException {
-        var purger = new TrashPurger(state, TrashSettings.DEFAULT, LIMITS, new ShortageEstimator(() -> null, 1));
+        var purger = new TrashPurger(state, TrashSettings.DEFAULT, LIMITS, new ShortageEstimator(() -> null, 1), new ReportTiming(state, MetadataSettings.DEFAULT));
         deletePath("/door/precious");
 
         for (int index = 0; index < FILE_COUNT; index++) {

@@ -1,9 +1,11 @@
 package io.leasefs.metadata.overview;
 
 import com.google.common.collect.Streams;
+import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.namespace.FileInode;
 import io.leasefs.metadata.namespace.StateDriver;
 import io.leasefs.metadata.report.FlushTracker;
+import io.leasefs.metadata.report.ReportTiming;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.FinishRecovery;
 import io.leasefs.protocol.runtime.EventLoop;
@@ -38,7 +40,7 @@ final class FeedFixture {
     FeedFixture(int formatVersion) throws IOException {
         driver = new StateDriver(formatVersion);
         driver.setClock(loop::getWallClockMillis);
-        firstMonitor = new RecordingMonitor(loop, driver.getState(), new FlushTracker(loop, driver.getState()));
+        firstMonitor = new RecordingMonitor(loop, driver.getState(), new FlushTracker(loop, driver.getState(), new ReportTiming(driver.getState(), MetadataSettings.DEFAULT)));
     }
 
     void advanceSeconds(int seconds) {
@@ -120,7 +122,7 @@ final class FeedFixture {
 
     private RecordingMonitor createMonitor() throws IOException {
         driver.reloadState();
-        return new RecordingMonitor(loop, driver.getState(), new FlushTracker(loop, driver.getState()));
+        return new RecordingMonitor(loop, driver.getState(), new FlushTracker(loop, driver.getState(), new ReportTiming(driver.getState(), MetadataSettings.DEFAULT)));
     }
 
     private FileLease getLease(String path) throws IOException {

@@ -2,10 +2,12 @@ package io.leasefs.metadata.overview;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.namespace.LogFormat;
 import io.leasefs.metadata.namespace.MetadataState;
 import io.leasefs.metadata.namespace.StateDriver;
 import io.leasefs.metadata.report.FlushTracker;
+import io.leasefs.metadata.report.ReportTiming;
 import io.leasefs.metadata.wire.Edit;
 import io.leasefs.metadata.wire.FinishRecovery;
 import io.leasefs.metadata.wire.LogEntry;
@@ -31,7 +33,7 @@ class RecordingMonitorTest {
                 .createLoop();
         var driver = new StateDriver();
         MetadataState state = driver.getState();
-        var flushes = new FlushTracker(loop, state);
+        var flushes = new FlushTracker(loop, state, new ReportTiming(state, MetadataSettings.DEFAULT));
         FileLease lease = driver.createFile("/door.ts", 1);
         driver.applyRequest(EditRequest.newBuilder()
                 .setFeed(FeedEdit.newBuilder().setName("/door.ts").setJoinFileId(lease.getFileId())));
@@ -72,7 +74,7 @@ class RecordingMonitorTest {
         for (int index = 0; index < 5000; index++) {
             driver.createFile("/camera-" + index, 0);
         }
-        var monitor = new RecordingMonitor(loop, driver.getState(), new FlushTracker(loop, driver.getState()));
+        var monitor = new RecordingMonitor(loop, driver.getState(), new FlushTracker(loop, driver.getState(), new ReportTiming(driver.getState(), MetadataSettings.DEFAULT)));
         assertThat(monitor.summarizeProblems().getRecordingProblemsList()).isEmpty();
 
         scheduler.runFor(Duration.ofSeconds(30));

@@ -3,6 +3,7 @@ package io.leasefs.metadata.repair;
 import static io.leasefs.metadata.namespace.StateDriver.createSeal;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leasefs.metadata.config.MetadataSettings;
 import io.leasefs.metadata.namespace.StateDriver;
 import io.leasefs.metadata.report.CommandSender;
 import io.leasefs.metadata.report.DiscardingConnection;
@@ -35,13 +36,14 @@ import org.junit.jupiter.api.Test;
 class ChunkReconcilerTest {
     private static final long CHUNK_BYTES = 1 << 16;
     private static final long CAPACITY_BYTES = 1 << 30;
+    private static final Duration TIMEOUT = Duration.ofSeconds(1);
     private static final LeaderTerm TERM = LeaderTerm.newBuilder().setTerm(1).build();
 
     private final EventLoop loop = new InlineLoop();
     private final StateDriver driver = new StateDriver();
     private final LocationStore locations = new LocationStore();
     private final ServerDirectory directory =
-            new ServerDirectory(driver.getState(), CHUNK_BYTES, Duration.ZERO, locations);
+            new ServerDirectory(driver.getState(), new MetadataSettings(CHUNK_BYTES, TIMEOUT, TIMEOUT, TIMEOUT), locations);
     private final ReplicaIndex replicas = new ReplicaIndex(driver.getState(), directory, locations);
     private final ReportReceiver receiver = new ReportReceiver(loop, loop, driver.getState(), directory, replicas);
 
