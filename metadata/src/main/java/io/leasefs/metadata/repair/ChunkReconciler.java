@@ -196,14 +196,14 @@ final class ChunkReconciler {
 
     /**
      * A copy needs a sealed source, so the seals are urgent unless three responsive servers hold the chunk as its writer left it. So is a
-     * seal that cuts bytes, because it relies on other replicas that exist now.
+     * seal that cuts bytes, because it relies on other replicas that exist now. A small cluster has no need to defer a seal of stored bytes.
      */
-    private static boolean canDeferSeals(SealedChunkState chunk, List<ReportStream> unreportedHolders) {
+    private boolean canDeferSeals(SealedChunkState chunk, List<ReportStream> unreportedHolders) {
         if (chunk.requiredCount == 0) {
             return true;
         }
         Stream<ReportStream> unsealedHolders = chunk.expectedReplicas.stream().map(TrackedReplica::stream);
-        return chunk.unsealedReplicas.stream().allMatch(chunk::isAsWriterLeftIt)
+        return scope.getAddedHeartbeatNanos() > 0 && chunk.unsealedReplicas.stream().allMatch(chunk::isAsWriterLeftIt)
                 && Streams.concat(chunk.currentHolders.stream(), unsealedHolders, unreportedHolders.stream())
                                 .filter(holder -> holder.isResponsive() && !holder.getServer().isDecommissioned())
                                 .count()
