@@ -49,7 +49,7 @@ class SlowLinkTest extends SimulatedClientFixture {
     @Test
     @ExpectedFailure("a server closes a connection whose queued responses take a slow link over 60 s")
     void parallelDownloadsComplete() throws IOException {
-        assertDownloadsComplete(8, 2000 << 10);
+        assertDownloadsComplete(16, 2000 << 10);
     }
 
     /** Each of 16 streams has the share that each of 128 has at 2 Mbit/s. */

@@ -399,8 +399,9 @@ public final class MetadataServer implements LogStateMachine, OverviewCollector.
     @Override
     public void freezeBackup(BiConsumer<LogPosition, FrozenImage> onImage, Consumer<Failure> onFailure) {
         long deadlineNanos = loop.getNanoTime() + LOG_CONFIRMATION_TIMEOUT.toNanos();
-        Runnable freezer =
-                () -> loop.schedule(BACKUP_DELAY.toNanos() + getStorage().getFlushTracker().getAddedDelayNanos(), () -> tryFreezeBackup(deadlineNanos, onImage, onFailure));
+        Runnable freezer = () -> loop.schedule(
+                BACKUP_DELAY.toNanos() + getStorage().getFlushTracker().getAddedDelayNanos(),
+                () -> tryFreezeBackup(deadlineNanos, onImage, onFailure));
         // Without the salt, a restore would invalidate the S3 keys and links that are first issued after this backup.
         if (leader != null
                 && getStorage().findServiceRefusal() == null

@@ -172,7 +172,8 @@ public final class RandomizedRun {
     private ClusterOptions drawOptions() {
         int chunkServerCount = random.nextInt(3, 9);
         Duration deadServerTimeout = Duration.ofMillis(random.nextInt(2_000, 10_000));
-        // A step of one server gives these clusters the heartbeat interval of the largest, if the leases are long enough.
+        // A step of one server gives these clusters the heartbeat interval of the largest, if the leases are long
+        // enough.
         boolean hasSlowHeartbeats = scheduler.drawChance(0.3);
         return new ClusterOptions(
                 scheduler.drawElement(List.of(1, 3, 3, 3, 3, 5)),
@@ -187,7 +188,7 @@ public final class RandomizedRun {
                         deadServerTimeout.multipliedBy(random.nextInt(1, 4)),
                         TrashSettings.DEFAULT.withPeriod(Duration.ofSeconds(scheduler.drawElement(List.of(0, 3, 30)))),
                         scheduler.drawElement(List.of(0, 0, 1, 2, 4)),
- hasSlowHeartbeats ? 1 : MetadataSettings.DEFAULT_SERVERS_PER_HEARTBEAT_STEP),
+                        hasSlowHeartbeats ? 1 : MetadataSettings.DEFAULT_SERVERS_PER_HEARTBEAT_STEP),
                 new ChunkServerSettings(
                         Duration.ofSeconds(random.nextInt(5, 20)),
                         16 << 20,

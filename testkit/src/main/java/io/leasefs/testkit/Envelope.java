@@ -41,7 +41,13 @@ public record Envelope(
             case MetadataResponse response -> response.getBodyCase() == MetadataResponse.BodyCase.BODY_NOT_SET;
             case ReportMessage report -> report.hasHeartbeat() && !report.hasChanges();
             case ReportCommand command ->
-                command.toBuilder().clearTerm().clearPosition().clearIsDeferred().build().getSerializedSize() == 0;
+                command.toBuilder()
+                                .clearTerm()
+                                .clearPosition()
+                                .clearIsDeferred()
+                                .build()
+                                .getSerializedSize()
+                        == 0;
             default -> false;
         };
     }

@@ -270,7 +270,8 @@ final class EmulatedChunkServer {
             pipelines.removeChunk(new ChunkId(replica.getFileId(), replica.getChunkIndex()));
         }
         // A real server states in each change that it has no duplicates.
-        ReplicaReport report = replica.setDuplicates(ReplicaChanges.getDefaultInstance()).build();
+        ReplicaReport report =
+                replica.setDuplicates(ReplicaChanges.getDefaultInstance()).build();
         inventory.putReplica(report);
         queueChange(report);
     }

@@ -75,7 +75,9 @@ final class EmulatedReportConnection implements ConnectionListener<ReportCommand
     void queueChange(ReplicaReport replica) {
         if (connection != null && hasReceived) {
             unsentChanges.put(new ChunkId(replica.getFileId(), replica.getChunkIndex()), replica);
-            if (!HeartbeatSchedule.isRoutine(replica) || !heartbeats.carriesChanges() || unsentChanges.size() >= MAX_REPLICAS_PER_MESSAGE) {
+            if (!HeartbeatSchedule.isRoutine(replica)
+                    || !heartbeats.carriesChanges()
+                    || unsentChanges.size() >= MAX_REPLICAS_PER_MESSAGE) {
                 expediteChanges();
             }
         }
@@ -106,7 +108,8 @@ final class EmulatedReportConnection implements ConnectionListener<ReportCommand
     private ReplicaChanges takeChanges() {
         ReplicaChanges.Builder changes = ReplicaChanges.newBuilder();
         while (!unsentChanges.isEmpty() && changes.getReplicasCount() < MAX_REPLICAS_PER_MESSAGE) {
-            changes.addReplicas(server.pipelines.addFlushedBytes(unsentChanges.pollFirstEntry().getValue()));
+            changes.addReplicas(server.pipelines.addFlushedBytes(
+                    unsentChanges.pollFirstEntry().getValue()));
         }
         return changes.build();
     }
@@ -124,8 +127,11 @@ final class EmulatedReportConnection implements ConnectionListener<ReportCommand
         heartbeats.addTick(activity, usage);
         if (hasReceived && heartbeats.isDue()) {
             ReportMessage.Builder message = ReportMessage.newBuilder()
-                    .setHeartbeat(heartbeats.createHeartbeat(usage).setSealedDigest(server.inventory.getSealedDigest()));
-            if (heartbeats.carriesChanges() && !unsentChanges.isEmpty() && unsentChanges.size() <= MAX_REPLICAS_PER_MESSAGE) {
+                    .setHeartbeat(
+                            heartbeats.createHeartbeat(usage).setSealedDigest(server.inventory.getSealedDigest()));
+            if (heartbeats.carriesChanges()
+                    && !unsentChanges.isEmpty()
+                    && unsentChanges.size() <= MAX_REPLICAS_PER_MESSAGE) {
                 message.setChanges(takeChanges());
             }
             sendMessage(message);

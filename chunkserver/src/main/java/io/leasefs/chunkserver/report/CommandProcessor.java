@@ -152,7 +152,10 @@ public final class CommandProcessor {
         }
         for (SealReplica seal : command.getSealsList()) {
             pacedCommands.addCommand(
-                    seal, () -> runOperation(MAX_RUNNING_COUNT, () -> replicaManager.sealReplica(seal).thenRun(changeSender)));
+                    seal,
+                    () -> runOperation(
+                            MAX_RUNNING_COUNT,
+                            () -> replicaManager.sealReplica(seal).thenRun(changeSender)));
         }
         for (FenceReplica fence : command.getFencesList()) {
             // A leader of release 0.3.0 queries sealed replicas without a pipeline id, and would take an answer for
@@ -194,7 +197,9 @@ public final class CommandProcessor {
     }
 
     private void deleteReplica(DeleteReplica delete, Runnable changeSender) {
-        runOperation(MAX_RUNNING_COUNT_FOR_DELETES, () -> replicaManager.deleteReplica(delete).thenRun(changeSender));
+        runOperation(
+                MAX_RUNNING_COUNT_FOR_DELETES,
+                () -> replicaManager.deleteReplica(delete).thenRun(changeSender));
         if (delete.getPipelineId() == PipelineIds.ANY_REPLICA
                 && !delete.getReported().getIsDuplicate()) {
             copier.cancelCopies(

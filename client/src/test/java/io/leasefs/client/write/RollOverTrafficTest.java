@@ -7,7 +7,6 @@ import com.google.common.collect.TreeMultiset;
 import io.leasefs.client.simulation.SimulatedClientFixture;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.ReportMessage;
-import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.SimulatedHost;
 import io.leasefs.testkit.servers.ClusterOptions;
 import java.io.IOException;
@@ -27,7 +26,6 @@ class RollOverTrafficTest extends SimulatedClientFixture {
     }
 
     @Test
-    @ExpectedFailure("each reserve costs the leader an allocation, an edit and a message from each of its servers")
     void rollOverSendsFewMessagesToLeader() throws IOException {
         AsyncWriter writer = startRecording(writerClient, PATH);
         recordFeed(writer);

@@ -49,7 +49,10 @@ public record MetadataSettings(
                 "replica sets per server must be between 0 and %s, got %s",
                 MAX_REPLICA_SETS_PER_SERVER,
                 replicaSetsPerServer);
-        checkArgument(serversPerHeartbeatStep > 0, "servers per heartbeat step must be positive, got %s", serversPerHeartbeatStep);
+        checkArgument(
+                serversPerHeartbeatStep > 0,
+                "servers per heartbeat step must be positive, got %s",
+                serversPerHeartbeatStep);
     }
 
     public MetadataSettings(
@@ -59,7 +62,14 @@ public record MetadataSettings(
             Duration partitionHoldTimeout,
             TrashSettings trash,
             int replicaSetsPerServer) {
-        this(chunkSizeBytes, leaseTimeout, deadServerTimeout, partitionHoldTimeout, trash, replicaSetsPerServer, DEFAULT_SERVERS_PER_HEARTBEAT_STEP);
+        this(
+                chunkSizeBytes,
+                leaseTimeout,
+                deadServerTimeout,
+                partitionHoldTimeout,
+                trash,
+                replicaSetsPerServer,
+                DEFAULT_SERVERS_PER_HEARTBEAT_STEP);
     }
 
     public MetadataSettings(
@@ -84,17 +94,35 @@ public record MetadataSettings(
 
     public MetadataSettings withTrash(TrashSettings newTrash) {
         return new MetadataSettings(
-                chunkSizeBytes, leaseTimeout, deadServerTimeout, partitionHoldTimeout, newTrash, replicaSetsPerServer, serversPerHeartbeatStep);
+                chunkSizeBytes,
+                leaseTimeout,
+                deadServerTimeout,
+                partitionHoldTimeout,
+                newTrash,
+                replicaSetsPerServer,
+                serversPerHeartbeatStep);
     }
 
     public MetadataSettings withReplicaSetsPerServer(int count) {
         return new MetadataSettings(
-                chunkSizeBytes, leaseTimeout, deadServerTimeout, partitionHoldTimeout, trash, count, serversPerHeartbeatStep);
+                chunkSizeBytes,
+                leaseTimeout,
+                deadServerTimeout,
+                partitionHoldTimeout,
+                trash,
+                count,
+                serversPerHeartbeatStep);
     }
 
     public MetadataSettings withServersPerHeartbeatStep(int count) {
         return new MetadataSettings(
-                chunkSizeBytes, leaseTimeout, deadServerTimeout, partitionHoldTimeout, trash, replicaSetsPerServer, count);
+                chunkSizeBytes,
+                leaseTimeout,
+                deadServerTimeout,
+                partitionHoldTimeout,
+                trash,
+                replicaSetsPerServer,
+                count);
     }
 
     private static void checkTimeout(String name, Duration timeout) {

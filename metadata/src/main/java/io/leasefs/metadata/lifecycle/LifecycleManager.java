@@ -67,7 +67,11 @@ public final class LifecycleManager {
         this.clock = clock;
         scanner = new RetentionScanner(namespace);
         purger = new TrashPurger(
-                state, settings.trash(), heapLimits, new ShortageEstimator(spaceSupplier, settings.chunkSizeBytes()), new ReportTiming(state, settings));
+                state,
+                settings.trash(),
+                heapLimits,
+                new ShortageEstimator(spaceSupplier, settings.chunkSizeBytes()),
+                new ReportTiming(state, settings));
     }
 
     /** Runs at each tick of the lease clock, while the leader serves clients. */

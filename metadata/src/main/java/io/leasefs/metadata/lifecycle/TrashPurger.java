@@ -51,7 +51,12 @@ final class TrashPurger {
     private long nextWarningMillis;
     private long heapAlertEndMillis = Long.MIN_VALUE;
 
-    TrashPurger(MetadataState state, TrashSettings settings, HeapLimits heapLimits, ShortageEstimator estimator, ReportTiming timing) {
+    TrashPurger(
+            MetadataState state,
+            TrashSettings settings,
+            HeapLimits heapLimits,
+            ShortageEstimator estimator,
+            ReportTiming timing) {
         this.timing = timing;
         this.state = state;
         this.trash = state.getNamespace().getTrash();
@@ -70,7 +75,8 @@ final class TrashPurger {
                 spaceReturnEndMillis = clockMillis + SPACE_RETURN_MILLIS;
             }
             // The deletes wait for one heartbeat, and the freed space for the next.
-            long evictionIntervalMillis = EVICTION_INTERVAL_MILLIS + 2 * TimeUnit.NANOSECONDS.toMillis(timing.getAddedNanos());
+            long evictionIntervalMillis =
+                    EVICTION_INTERVAL_MILLIS + 2 * TimeUnit.NANOSECONDS.toMillis(timing.getAddedNanos());
             nextSpaceCheckMillis =
                     clockMillis + (shortageBytes > 0 ? evictionIntervalMillis : SPACE_CHECK_INTERVAL_MILLIS);
         }

@@ -203,9 +203,11 @@ final class ChunkReconciler {
             return true;
         }
         Stream<ReportStream> unsealedHolders = chunk.expectedReplicas.stream().map(TrackedReplica::stream);
-        return scope.getAddedHeartbeatNanos() > 0 && chunk.unsealedReplicas.stream().allMatch(chunk::isAsWriterLeftIt)
+        return scope.getAddedHeartbeatNanos() > 0
+                && chunk.unsealedReplicas.stream().allMatch(chunk::isAsWriterLeftIt)
                 && Streams.concat(chunk.currentHolders.stream(), unsealedHolders, unreportedHolders.stream())
-                                .filter(holder -> holder.isResponsive() && !holder.getServer().isDecommissioned())
+                                .filter(holder -> holder.isResponsive()
+                                        && !holder.getServer().isDecommissioned())
                                 .count()
                         >= chunk.requiredCount;
     }

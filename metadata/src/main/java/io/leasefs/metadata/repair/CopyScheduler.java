@@ -281,7 +281,9 @@ public final class CopyScheduler {
                     .mapToLong(server -> server.getUsage().getCommitNanos())
                     .toArray());
             // A tenth of the heartbeats shows congestion, but its end shows only in nearly all.
-            nextWindowUpdateNanos = scope.getNanos() + CopyWindow.UPDATE_INTERVAL_NANOS + (isCongested ? scope.getAddedHeartbeatNanos() : 0);
+            nextWindowUpdateNanos = scope.getNanos()
+                    + CopyWindow.UPDATE_INTERVAL_NANOS
+                    + (isCongested ? scope.getAddedHeartbeatNanos() : 0);
         }
     }
 

@@ -30,6 +30,8 @@ final class CopyWindow {
     }
 
     /**
+     * Adapts the window to the latency.
+     *
      * @param commitNanos a recent commit latency of each responsive server, or 0 if it has none
      * @return whether that latency was too high
      */

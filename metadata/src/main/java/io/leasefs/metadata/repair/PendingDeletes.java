@@ -97,7 +97,9 @@ public final class PendingDeletes {
         SentDelete previous = deletes.commands.get(chunkId);
         if (previous == null
                 ? deletes.commands.size() >= MAX_PENDING_PER_SERVER
-                : previous.stream() == stream && scope.getNanos() - previous.sentNanos() < RETRY_TIMEOUT_NANOS + 2 * scope.getAddedHeartbeatNanos()) {
+                : previous.stream() == stream
+                        && scope.getNanos() - previous.sentNanos()
+                                < RETRY_TIMEOUT_NANOS + 2 * scope.getAddedHeartbeatNanos()) {
             return;
         }
         int diskFailureCount = stream.getServer().getUsage().getDiskFailureCount();

@@ -106,7 +106,8 @@ final class SealedChunkState {
         return report.getHasWriterVersion()
                 && !report.getIsDamaged()
                 && (!replica.hasData()
-                        || (report.getDurable().getStartOffset() >= startOffset && report.getDurable().getEndOffset() <= endOffset));
+                        || (report.getDurable().getStartOffset() >= startOffset
+                                && report.getDurable().getEndOffset() <= endOffset));
     }
 
     boolean isCoveredBy(TrackedReplica replica) {

@@ -179,7 +179,10 @@ public final class SpaceBudget {
 
     /** Follows the end of a copy. */
     void releaseBytes(ServerState target, long byteCount) {
-        releases.add(new Release(target.getStorageId(), byteCount, scope.getNanos() + REPORT_DELAY_NANOS + scope.getAddedHeartbeatNanos()));
+        releases.add(new Release(
+                target.getStorageId(),
+                byteCount,
+                scope.getNanos() + REPORT_DELAY_NANOS + scope.getAddedHeartbeatNanos()));
     }
 
     private double getAvailableBytes(ServerState server) {

@@ -41,7 +41,11 @@ public final class ChunkHolders {
     /** Returns the members on which a writer has created the chunk, and whose first report of it is still in transit. */
     public static List<ReportStream> listUnreportedHolders(ReplicaIndex index, ChunkId chunkId) {
         Set<ReportStream> streams = index.pendingReports.getStreams(chunkId);
-        return streams.isEmpty() ? List.of() : streams.stream().filter(holder -> holder.getServer().isMember()).toList();
+        return streams.isEmpty()
+                ? List.of()
+                : streams.stream()
+                        .filter(holder -> holder.getServer().isMember())
+                        .toList();
     }
 
     /**

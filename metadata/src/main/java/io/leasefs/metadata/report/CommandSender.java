@@ -84,7 +84,8 @@ public final class CommandSender {
         if (isClosed || isSuspended || directory.isSuspended(stream.getServer()) || !stream.isWritable()) {
             return false;
         }
-        ReportCommand.Builder command = pendingCommands.computeIfAbsent(stream, _ -> ReportCommand.newBuilder().setIsDeferred(true));
+        ReportCommand.Builder command = pendingCommands.computeIfAbsent(
+                stream, _ -> ReportCommand.newBuilder().setIsDeferred(true));
         appender.accept(command);
         if (countItems(command) >= MAX_ITEMS_PER_COMMAND) {
             flushCommands(stream);
@@ -96,9 +97,13 @@ public final class CommandSender {
     public void addDeferredSeal(ReportStream stream, SealReplica seal) {
         var key = new SealKey(seal.getFileId(), seal.getChunkIndex(), seal.getVersion(), seal.getEndOffset());
         RecentSeals seals = recentSealsByStream.get(stream);
-        boolean isRepeated = seals != null && (seals.sinceLastHeartbeat.contains(key) || seals.inLastAnswer.contains(key));
+        boolean isRepeated =
+                seals != null && (seals.sinceLastHeartbeat.contains(key) || seals.inLastAnswer.contains(key));
         if (!isRepeated && addDeferredCommand(stream, command -> command.addSeals(seal))) {
-            recentSealsByStream.computeIfAbsent(stream, _ -> new RecentSeals()).sinceLastHeartbeat.add(key);
+            recentSealsByStream
+                    .computeIfAbsent(stream, _ -> new RecentSeals())
+                    .sinceLastHeartbeat
+                    .add(key);
         }
     }
 

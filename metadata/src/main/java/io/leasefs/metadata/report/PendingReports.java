@@ -21,7 +21,9 @@ import java.util.function.Consumer;
 final class PendingReports {
     private record LoggedChunk(ChunkId chunkId, LogPosition position) {}
 
-    private final SetMultimap<ChunkId, ReportStream> streamsByChunk = MultimapBuilder.hashKeys().linkedHashSetValues(Protocols.REPLICA_COUNT).build();
+    private final SetMultimap<ChunkId, ReportStream> streamsByChunk = MultimapBuilder.hashKeys()
+            .linkedHashSetValues(Protocols.REPLICA_COUNT)
+            .build();
     private final Map<ReportStream, Deque<LoggedChunk>> chunksByStream = new HashMap<>();
 
     void expectReport(ReportStream stream, ChunkId chunkId, LogPosition position) {

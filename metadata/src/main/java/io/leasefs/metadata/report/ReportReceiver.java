@@ -234,7 +234,8 @@ public final class ReportReceiver {
             directory.updateUsage(stream.getServer(), message.getHeartbeat().getUsage());
             message.getHeartbeat().getActiveLeasesList().forEach(listener::onLeaseActive);
             flushObserver.accept(message.getHeartbeat().getFlushes());
-            stream.heartbeatIntervalNanos = TimeUnit.MILLISECONDS.toNanos(HeartbeatSchedule.clampIntervalMillis(message.getHeartbeat().getIntervalMillis()));
+            stream.heartbeatIntervalNanos = TimeUnit.MILLISECONDS.toNanos(
+                    HeartbeatSchedule.clampIntervalMillis(message.getHeartbeat().getIntervalMillis()));
         }
         stream.heldMessages.add(message);
         updateHeldBytes(stream, computeHeldBytes(message));

@@ -18,7 +18,9 @@ final class ReportValidator {
             return "hello must be the first message, and only the first";
         }
         if (message.hasHeartbeat() && !message.hasChanges()) {
-            return message.getBodyCase() == ReportMessage.BodyCase.BODY_NOT_SET ? null : "only changes may accompany a heartbeat";
+            return message.getBodyCase() == ReportMessage.BodyCase.BODY_NOT_SET
+                    ? null
+                    : "only changes may accompany a heartbeat";
         }
         return switch (message.getBodyCase()) {
             case HELLO -> findHelloViolation(message.getHello());

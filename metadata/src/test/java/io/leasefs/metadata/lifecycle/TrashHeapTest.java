@@ -41,7 +41,12 @@ class TrashHeapTest {
 
     @Test
     void deletionsEvictTheirOwnEntriesBelowTheNameLimit() throws IOException {
-        var purger = new TrashPurger(state, TrashSettings.DEFAULT, LIMITS, new ShortageEstimator(() -> null, 1), new ReportTiming(state, MetadataSettings.DEFAULT));
+        var purger = new TrashPurger(
+                state,
+                TrashSettings.DEFAULT,
+                LIMITS,
+                new ShortageEstimator(() -> null, 1),
+                new ReportTiming(state, MetadataSettings.DEFAULT));
         deletePath("/door/precious");
 
         for (int index = 0; index < FILE_COUNT; index++) {

@@ -40,7 +40,11 @@ final class FeedFixture {
     FeedFixture(int formatVersion) throws IOException {
         driver = new StateDriver(formatVersion);
         driver.setClock(loop::getWallClockMillis);
-        firstMonitor = new RecordingMonitor(loop, driver.getState(), new FlushTracker(loop, driver.getState(), new ReportTiming(driver.getState(), MetadataSettings.DEFAULT)));
+        firstMonitor = new RecordingMonitor(
+                loop,
+                driver.getState(),
+                new FlushTracker(
+                        loop, driver.getState(), new ReportTiming(driver.getState(), MetadataSettings.DEFAULT)));
     }
 
     void advanceSeconds(int seconds) {
@@ -122,7 +126,11 @@ final class FeedFixture {
 
     private RecordingMonitor createMonitor() throws IOException {
         driver.reloadState();
-        return new RecordingMonitor(loop, driver.getState(), new FlushTracker(loop, driver.getState(), new ReportTiming(driver.getState(), MetadataSettings.DEFAULT)));
+        return new RecordingMonitor(
+                loop,
+                driver.getState(),
+                new FlushTracker(
+                        loop, driver.getState(), new ReportTiming(driver.getState(), MetadataSettings.DEFAULT)));
     }
 
     private FileLease getLease(String path) throws IOException {

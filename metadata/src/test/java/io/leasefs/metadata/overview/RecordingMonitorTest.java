@@ -74,7 +74,11 @@ class RecordingMonitorTest {
         for (int index = 0; index < 5000; index++) {
             driver.createFile("/camera-" + index, 0);
         }
-        var monitor = new RecordingMonitor(loop, driver.getState(), new FlushTracker(loop, driver.getState(), new ReportTiming(driver.getState(), MetadataSettings.DEFAULT)));
+        var monitor = new RecordingMonitor(
+                loop,
+                driver.getState(),
+                new FlushTracker(
+                        loop, driver.getState(), new ReportTiming(driver.getState(), MetadataSettings.DEFAULT)));
         assertThat(monitor.summarizeProblems().getRecordingProblemsList()).isEmpty();
 
         scheduler.runFor(Duration.ofSeconds(30));

@@ -42,8 +42,8 @@ class ChunkReconcilerTest {
     private final EventLoop loop = new InlineLoop();
     private final StateDriver driver = new StateDriver();
     private final LocationStore locations = new LocationStore();
-    private final ServerDirectory directory =
-            new ServerDirectory(driver.getState(), new MetadataSettings(CHUNK_BYTES, TIMEOUT, TIMEOUT, TIMEOUT), locations);
+    private final ServerDirectory directory = new ServerDirectory(
+            driver.getState(), new MetadataSettings(CHUNK_BYTES, TIMEOUT, TIMEOUT, TIMEOUT), locations);
     private final ReplicaIndex replicas = new ReplicaIndex(driver.getState(), directory, locations);
     private final ReportReceiver receiver = new ReportReceiver(loop, loop, driver.getState(), directory, replicas);
 

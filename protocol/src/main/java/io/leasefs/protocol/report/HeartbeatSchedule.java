@@ -79,7 +79,7 @@ public final class HeartbeatSchedule {
         return Math.max(2, intervalTickCount) * Protocols.REPORT_HEARTBEAT_INTERVAL.toNanos();
     }
 
-    /** @param activity the leases and flushes since the previous tick */
+    /** Advances the schedule. {@code activity} has the leases and flushes since the previous tick. */
     public void addTick(ServerHeartbeat activity, ServerUsage usage) {
         if (activities.size() >= intervalTickCount) {
             // The connection is congested.
@@ -149,9 +149,11 @@ public final class HeartbeatSchedule {
                 && first.getIsHung() == second.getIsHung()
                 && first.getHasFailingDisk() == second.getHasFailingDisk()
                 && first.getHasProvisionalInventory() == second.getHasProvisionalInventory()
-                && first.getJournal().getFailedDisksCount() == second.getJournal().getFailedDisksCount()
+                && first.getJournal().getFailedDisksCount()
+                        == second.getJournal().getFailedDisksCount()
                 && first.getJournal().getFullDisksCount() == second.getJournal().getFullDisksCount()
-                && first.getFeedLoad().getOverloadedDiskCount() == second.getFeedLoad().getOverloadedDiskCount()
+                && first.getFeedLoad().getOverloadedDiskCount()
+                        == second.getFeedLoad().getOverloadedDiskCount()
                 && first.getDecommissionId() == second.getDecommissionId()
                 && first.getCopyBytesPerSecond() == second.getCopyBytesPerSecond();
     }
