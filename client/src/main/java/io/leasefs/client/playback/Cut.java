@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * An offset at which a range of a file can start or end, and its capture time.
  *
  * @param hasLeadingFrames other frames lie between the offset and the key frame with that time
- * @param sampleOffset 0, or for the end of a clip's piece a key frame in the MP4 fragment at the offset, before which that piece ends
+ * @param sampleOffset 0, or for the end of a piece a frame in the MP4 fragment at the offset, before which that piece ends
  */
 record Cut(long offset, long timeMillis, boolean hasLeadingFrames, long sampleOffset) {
     Cut(long offset, long timeMillis, boolean hasLeadingFrames) {

@@ -189,8 +189,10 @@ final class DecodableRuns {
                                     group.startOffset(),
                                     frame -> frame.isPrimary()
                                             && (frame.lacksReference() || frame.offset() >= run.startOffset()))
-                            .thenApply(result ->
-                                    result.match() != null && !result.match().lacksReference());
+                            .thenCompose(result -> result.match() == null || result.match().lacksReference()
+                                    ? completedFuture(false)
+                                    : KeyFrameInterval.lacksKeyFrame(run, group.startOffset())
+                                            .thenApply(lacksKeyFrame -> !lacksKeyFrame));
                 }));
     }
 }

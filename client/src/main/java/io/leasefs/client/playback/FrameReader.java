@@ -65,6 +65,25 @@ final class FrameReader {
                 .thenApply(search -> frameCount.get());
     }
 
+    /** Returns the cut before the first primary frame whose timestamp dates it at or after {@code timeMillis}, or else {@code end}. */
+    static CompletableFuture<Cut> findFrameCut(Run run, long timeMillis, Cut end) {
+        return MarkSearch.findStart(run, timeMillis).thenCompose(start -> findKeyFrame(run, start.offset())
+                .thenCompose(keySearch -> {
+                    Frame keyFrame = keySearch.match();
+                    if (keyFrame == null || start.timeMillis() > timeMillis) {
+                        return completedFuture(end);
+                    }
+                    long shiftMillis = start.timeMillis() - keyFrame.timeMillis();
+                    return findFrame(
+                                    run.withRange(start, end),
+                                    start.offset(),
+                                    frame -> frame.isPrimary() && frame.timeMillis() + shiftMillis >= timeMillis)
+                            .thenApply(search -> search.match() == null
+                                    ? end
+                                    : new Cut(search.match().offset(), timeMillis, false, search.match().sampleOffset()));
+                }));
+    }
+
     private CompletableFuture<Search> readWindow(long offset, int windowBytes) {
         if (match != null || offset < 0 || offset >= endOffset || windowBytes > MAX_WINDOW_BYTES) {
             return completedFuture(new Search(first, match, match == null && offset < endOffset));

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Finds a key frame at the start of one run in the runs of another recorder, by its content. Two recorders give one frame different times,
@@ -28,6 +29,9 @@ final class JunctionSearch {
 
     /** The bound for the other direction, in which a match can only add frames. */
     static final long MAX_EARLINESS_MILLIS = 10_000;
+
+    /** Bounds the gaps at which a request reads both runs to find a recorder whose clock is ahead. */
+    private static final long MAX_CLOCK_SKEW_MILLIS = 60_000;
 
     /** The first key frame of a connection can differ, as by its parameter sets. */
     private static final int MAX_ANCHOR_COUNT = 2;
@@ -49,7 +53,11 @@ final class JunctionSearch {
         }
     }
 
-    private record Anchor(Cut cut, long digest) {}
+    private record Anchor(Cut cut, long digest) {
+        Anchor withTime(long timeMillis) {
+            return new Anchor(new Cut(cut.offset(), timeMillis, cut.hasLeadingFrames()), digest);
+        }
+    }
 
     private JunctionSearch() {}
 
@@ -63,10 +71,91 @@ final class JunctionSearch {
     /** Searches the last groups of {@code earlierRun} for the first key frames of {@code run}, whatever their times. */
     static CompletableFuture<Optional<Junction>> findJunctionNearEnd(Run run, Run earlierRun) {
         return listAnchors(run, run.getStart())
-                .thenCompose(anchors -> MarkSearch.findStart(earlierRun, earlierRun.endMillis() - MAX_EARLINESS_MILLIS)
-                        .thenCompose(start -> listGroups(earlierRun, start, earlierRun.endMillis()))
-                        .thenCompose(groups -> findFirstResult(
-                                anchors, anchor -> findFirstResult(groups, group -> searchGroup(group, anchor)))));
+                .thenCompose(anchors -> findFirstResult(anchors, anchor -> searchRange(
+                        earlierRun, earlierRun.endMillis() - MAX_EARLINESS_MILLIS, earlierRun.endMillis(), anchor)));
+    }
+
+    /**
+     * Finds the junction with a recorder whose clock is further ahead than {@link #MAX_LATENESS_MILLIS}. Its first key frame is among the
+     * last ones of its predecessor, and is neither the start of a replayed file nor part of a loop. The junction is their last common key
+     * frame, so that the predecessor keeps the frames of its times.
+     *
+     * @param streamEndMillis the end of {@code run} and of the runs that continue it
+     * @param earlierRuns the one that ends last is the first
+     */
+    static CompletableFuture<Optional<Junction>> findLateJunction(Run run, long streamEndMillis, List<Run> earlierRuns) {
+        long endMillis = earlierRuns.get(0).endMillis();
+        if (!run.isDiscontinuity() || run.reference() != null || run.startMillis() > endMillis + MAX_CLOCK_SKEW_MILLIS) {
+            return completedFuture(Optional.empty());
+        }
+        return listAnchors(run, run.getStart()).thenCompose(anchors -> findFirstResult(anchors, anchor -> findFirstResult(
+                                earlierRuns,
+                                earlier -> searchRange(earlier, endMillis - MAX_EARLINESS_MILLIS, endMillis, anchor)))
+                .thenCompose(found -> {
+                    Junction first = found.orElse(null);
+                    if (first == null || startsStream(first)) {
+                        return completedFuture(Optional.empty());
+                    }
+                    Anchor anchor = anchors.stream()
+                            .filter(candidate -> candidate.cut.offset() == first.start.offset()
+                                    && candidate.cut.hasLeadingFrames() == first.start.hasLeadingFrames())
+                            .findFirst()
+                            .orElseThrow();
+                    long skewMillis = anchor.cut.timeMillis() - first.end.timeMillis();
+                    if (skewMillis <= MAX_LATENESS_MILLIS || streamEndMillis < endMillis + skewMillis) {
+                        return completedFuture(Optional.empty());
+                    }
+                    return findRecurrence(run, anchor, first, skewMillis)
+                            .thenCompose(recurrence -> recurrence.isPresent()
+                                    ? completedFuture(Optional.empty())
+                                    : findSkewedJunction(run, endMillis, skewMillis, earlierRuns)
+                                            .thenApply(last -> last.or(() ->
+                                                    Optional.of(new Junction(first.earlierRun, first.end, anchor.cut)))));
+                }));
+    }
+
+    private static boolean startsStream(Junction junction) {
+        Run run = junction.earlierRun;
+        return run.isDiscontinuity()
+                && run.reference() == null
+                && junction.end.timeMillis() <= run.startMillis() + Run.JOIN_TOLERANCE_MILLIS;
+    }
+
+    /** A still picture has the frame again within two groups, and a loop {@code periodMillis} before or after its two occurrences. */
+    private static CompletableFuture<Optional<Junction>> findRecurrence(
+            Run run, Anchor anchor, Junction junction, long periodMillis) {
+        Run before = junction.earlierRun.withRange(junction.earlierRun.getStart(), junction.end);
+        long beforeMillis = junction.end.timeMillis() - periodMillis;
+        long afterMillis = anchor.cut.timeMillis() + periodMillis;
+        return MarkSearch.findKeyFrame(run, anchor.cut.offset() + 1).thenCompose(next -> {
+            Run after = run.withRange(next, run.getEnd());
+            return findFirstResult(
+                    List.<Supplier<CompletableFuture<Optional<Junction>>>>of(
+                            () -> searchRange(after, next.timeMillis(), next.timeMillis(), anchor),
+                            () -> searchRange(after, afterMillis - MAX_LATENESS_MILLIS, afterMillis + MAX_LATENESS_MILLIS, anchor),
+                            () -> searchRange(before, beforeMillis - MAX_LATENESS_MILLIS, beforeMillis + MAX_LATENESS_MILLIS, anchor)),
+                    Supplier::get);
+        });
+    }
+
+    /** Searches for the last key frame of {@code run} that precedes {@code endMillis} by the clock of {@code earlierRuns}. */
+    private static CompletableFuture<Optional<Junction>> findSkewedJunction(
+            Run run, long endMillis, long skewMillis, List<Run> earlierRuns) {
+        return MarkSearch.findStart(run, endMillis + skewMillis - PiecePlanner.SKEW_MILLIS)
+                .thenCompose(start -> listAnchors(run, start))
+                .thenCompose(anchors -> findFirstResult(anchors, anchor -> findFirstResult(
+                                earlierRuns,
+                                earlier -> searchRun(earlier, anchor.withTime(anchor.cut.timeMillis() - skewMillis)))
+                        .thenApply(found ->
+                                found.map(junction -> new Junction(junction.earlierRun, junction.end, anchor.cut)))));
+    }
+
+    private static CompletableFuture<Optional<Junction>> searchRange(Run run, long fromMillis, long toMillis, Anchor anchor) {
+        return run.endMillis() < fromMillis || run.startMillis() > toMillis
+                ? completedFuture(Optional.empty())
+                : MarkSearch.findStart(run, fromMillis)
+                        .thenCompose(start -> listGroups(run, start, toMillis))
+                        .thenCompose(groups -> findFirstResult(groups, group -> searchGroup(group, anchor)));
     }
 
     /** Omits a frame that recurs, as in a still or looped picture, because it does not identify a moment. */

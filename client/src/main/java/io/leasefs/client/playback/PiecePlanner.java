@@ -191,9 +191,10 @@ final class PiecePlanner {
             boolean isReplaced = next.overlapsPrevious
                     && junctions.get(index + 1).isEmpty()
                     && nextStart.offset() < next.run.endOffset();
-            return MarkSearch.findEnd(
-                    selections.get(index).run,
-                    isReplaced ? Math.min(toMillis, nextStart.timeMillis() - SKEW_MILLIS) : toMillis);
+            Run run = selections.get(index).run;
+            return isReplaced && nextStart.timeMillis() < toMillis
+                    ? findEndBefore(run, nextStart.timeMillis())
+                    : MarkSearch.findEnd(run, toMillis);
         });
         for (int index : indexes) {
             Selection selection = selections.get(index);
@@ -209,7 +210,7 @@ final class PiecePlanner {
                 reference = null;
             }
             Cut end = ends.get(index);
-            if (start.offset() >= end.offset() || start.timeMillis() >= toMillis) {
+            if (start.offset() >= Math.max(end.offset(), end.sampleOffset()) || start.timeMillis() >= toMillis) {
                 continue;
             }
             if (junction != null) {
@@ -234,6 +235,14 @@ final class PiecePlanner {
             }
         }
         extendLastPiece();
+    }
+
+    /** Another encoder takes over at {@code timeMillis}. Its key frames need not coincide with those of {@code run}. */
+    private CompletableFuture<Cut> findEndBefore(Run run, long timeMillis) {
+        return MarkSearch.findEnd(run, timeMillis - SKEW_MILLIS)
+                .thenCompose(end -> isFollowing || end.timeMillis() <= timeMillis + SKEW_MILLIS
+                        ? completedFuture(end)
+                        : FrameReader.findFrameCut(run, timeMillis, end));
     }
 
     private boolean endsWith(Run reference) {
@@ -328,9 +337,7 @@ final class PiecePlanner {
         if (isFollowing
                 || index == 0
                 || isSameRecorder
-                || !canShareFrames(previous, run)
-                || (selection.successors.isEmpty()
-                        && run.startMillis() > previous.endMillis() + MAX_SEARCHED_GAP_MILLIS)) {
+                || !canShareFrames(previous, run)) {
             return completedFuture(Optional.empty());
         }
         var earlierRuns = new ArrayList<>(List.of(previous));
@@ -343,6 +350,27 @@ final class PiecePlanner {
                 earlierRuns.add(earlier);
             }
         }
+        boolean isNear = !selection.successors.isEmpty()
+                || run.startMillis() <= previous.endMillis() + MAX_SEARCHED_GAP_MILLIS;
+        return (isNear ? findNearJunction(run, earlierRuns) : completedFuture(Optional.<Junction>empty()))
+                .thenCompose(junction -> junction.isPresent() || !selection.successors.isEmpty()
+                        ? completedFuture(junction)
+                        : JunctionSearch.findLateJunction(run, computeStreamEnd(index), earlierRuns));
+    }
+
+    /** Returns the end of the selections that continue the one at {@code index}, or the highest time if they may go on after the range. */
+    private long computeStreamEnd(int index) {
+        int lastIndex = index;
+        while (lastIndex + 1 < selections.size() && selections.get(lastIndex + 1).run.startMillis()
+                        <= selections.get(lastIndex).run.endMillis() + Run.JOIN_TOLERANCE_MILLIS
+                && lastIndex < index + MAX_SEARCHED_RUN_COUNT) {
+            lastIndex++;
+        }
+        Run last = selections.get(lastIndex).run;
+        return last.endMillis() >= toMillis || last.isLive() ? Long.MAX_VALUE : last.endMillis();
+    }
+
+    private CompletableFuture<Optional<Junction>> findNearJunction(Run run, List<Run> earlierRuns) {
         Function<Cut, CompletableFuture<Optional<Junction>>> search =
                 start -> JunctionSearch.findJunction(run, start, earlierRuns);
         // If both runs cover the start of the range, the earlier one selects the first key frame as far as possible.

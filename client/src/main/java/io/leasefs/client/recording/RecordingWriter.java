@@ -44,6 +44,10 @@ public final class RecordingWriter {
     /** The mark of the byte before the boundary, if {@code lastByte} withholds that byte. */
     private @Nullable TimeMark endMark;
 
+    /** The first mark of a new file, until that file has a second one. */
+    private @Nullable TimeMark onlyMark;
+
+    private boolean isUnmarked;
     private byte lastByte;
     private long receivedOffset;
     private long boundary;
@@ -64,6 +68,7 @@ public final class RecordingWriter {
         this.output = output;
         this.scanner = output.getPosition() > 0 ? BoundaryScanner.createForContinuation() : new BoundaryScanner();
         this.flushListener = flushListener;
+        this.isUnmarked = output.getPosition() == 0;
     }
 
     /** Appends the remaining bytes of {@code source}, and blocks while the client's buffer is full. An interrupt then aborts the stream. */
@@ -191,7 +196,7 @@ public final class RecordingWriter {
     private void writeLastByte(@Nullable TimeMark mark) {
         if (endMark != null) {
             (mark == null ? scanner.getTimer().listMarks(writtenOffset - 1, writtenOffset) : List.of(mark))
-                    .forEach(lastMark -> output.startPacket(CaptureTimes.convertMark(lastMark)));
+                    .forEach(this::writeMark);
             lastWrite = output.writeAsync(ByteBuffer.wrap(new byte[] {lastByte}));
             endMark = null;
         }
@@ -204,10 +209,18 @@ public final class RecordingWriter {
         writeLastByte(null);
         for (TimeMark mark : scanner.getTimer().listMarks(writtenOffset, endOffset)) {
             writeBytes(mark.offset(), source);
-            output.startPacket(CaptureTimes.convertMark(mark));
+            writeMark(mark);
         }
         writeBytes(endOffset, source);
         scanner.getTimer().discardMarksBefore(endOffset);
+    }
+
+    /** A timeline takes a file of one run to start with a picture, so a file that starts between key frames gets two runs. */
+    private void writeMark(TimeMark mark) {
+        boolean endsFirstRun = onlyMark != null && !onlyMark.isKeyFrame();
+        onlyMark = isUnmarked ? mark : null;
+        isUnmarked = false;
+        output.startPacket(CaptureTimes.convertMark(endsFirstRun ? mark.withDiscontinuity() : mark));
     }
 
     private void writeBytes(long endOffset, ByteBuffer source) {

@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -146,7 +147,6 @@ class DecodableFootageTest extends FootageTestCase {
     }
 
     @Test
-    @ExpectedFailure("a timeline reads nothing of a file without a pause")
     void startsTimelineAtFirstKeyFrameOfUpload() throws Exception {
         Source source = feed.encodeSource(Format.TS, 8, " -an -bf 0 -g 100");
         Upload upload = feed.startUpload(source);
@@ -157,8 +157,39 @@ class DecodableFootageTest extends FootageTestCase {
         assertThat(listSpanStarts()).containsExactly(4.0);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void showsNoFootageForUploadWithoutKeyFrame(boolean isClosed) throws Exception {
+        Source source = feed.encodeSource(Format.TS, 4, " -an -bf 0 -g 100");
+        Upload upload = feed.startUpload(source);
+        upload.writeUnflushed(Arrays.copyOf(source.bytes(), 3 * 188), 1);
+        upload.writeSeconds(1, 4, 1);
+        if (isClosed) {
+            upload.writer.closeAtEnd();
+        }
+
+        assertThat(listSpanStarts()).isEmpty();
+    }
+
+    /** H.264's frame numbers wrap around after 16 frames, and no other codec's are read. */
+    @ParameterizedTest
+    @CsvSource({"0, -bf 0", "100, -bf 0", "0, -c:v mpeg2video -bf 0 -sc_threshold 1e9"})
+    void omitsFramesAfterLostKeyFrameThatIntervalShows(int firstIndex, String options) throws Exception {
+        Source source = feed.encodeSource(Format.TS, 14, " -an -g 100 -s 64x48 " + options);
+        Upload upload = feed.startUpload(source);
+        upload.writeFrames(0, firstIndex + 100, 0);
+        upload.writeFrames(firstIndex + 168, 350, firstIndex / 25.0 + 6.72);
+        upload.writer.closeAtEnd();
+
+        assertThat(listSpanStarts()).containsExactly(0.0, firstIndex / 25.0 + 8);
+        assertThat(decodeClip(0, 20))
+                .containsExactlyElementsOf(Iterables.concat(
+                        source.frames().subList(0, firstIndex + 100),
+                        source.frames().subList(firstIndex + 200, 350)));
+    }
+
     @Test
-    @ExpectedFailure("the frame numbers wrap around after 16 frames")
+    @ExpectedFailure("the frame numbers wrap around after 16 frames, and no whole group shows the key frame interval")
     void omitsFramesAfterLossThatFrameNumbersHide() throws Exception {
         Source source = feed.encodeSource(Format.TS, 10, " -an -bf 0 -g 100");
         Upload upload = feed.startUpload(source);

@@ -80,7 +80,7 @@ class FootagePropertyTest extends FootageTestCase {
         model.pictures.forEach((number, times) -> assertThat(spans)
                 .as("%s: the timeline has frame %d", context, number)
                 .anyMatch(span -> overlapsRange(times, getSeconds(span.start()), getSeconds(span.end()))));
-        for (Timeline.Span span : model.hasInexactTimeline ? List.<Timeline.Span>of() : spans) {
+        for (Timeline.Span span : spans) {
             for (double seconds = getSeconds(span.start()); seconds < getSeconds(span.end()); seconds += 0.25) {
                 double time = seconds;
                 assertThat(model.pictures.values().stream().anyMatch(times -> overlapsRange(times, time, time)))

@@ -194,7 +194,6 @@ class OverlappingFootageTest extends FootageTestCase {
     }
 
     @Test
-    @ExpectedFailure("a common frame that the successor dates over 2.5 s later counts as an encoder's repetition")
     void hasEachFrameOnceIfClockOfSuccessorIsAhead() throws Exception {
         Source source = feed.encodeSource(Format.TS, 6, " -bf 0");
         Upload primary = feed.startUpload(source);
@@ -203,6 +202,36 @@ class OverlappingFootageTest extends FootageTestCase {
         feed.recordFile(feed.remuxSource(source, 2), 8);
 
         assertThat(decodeClip(0, 60)).isEqualTo(source.frames());
+        assertThat(decodeClip(3.5, 8.5)).isEqualTo(source.frames().subList(75, 100));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {6, 14})
+    void keepsBothPassesOfLoopedSourceAcrossReconnection(int loopSeconds) throws Exception {
+        Source loop = feed.encodeSource(Format.TS, loopSeconds, " -an -bf 0 -s 64x48");
+        Path file = Files.write(directory.resolve("loop"), loop.bytes());
+        Source source = feed.divideSource(
+                Format.TS, 3 * loopSeconds, Clips.runFfmpeg("-stream_loop 2 -i " + file + " -c copy -f mpegts -"));
+        Upload first = feed.startUpload(source);
+        first.writeSeconds(0, 2 * loopSeconds - 2, 0);
+        first.writer.closeAtEnd();
+        int resumeSecond = 2 * loopSeconds + (loopSeconds - 4);
+        feed.recordFile(feed.remuxSource(source, resumeSecond), resumeSecond);
+
+        assertThat(decodeClip(0, 60)).hasSize(25 * (2 * loopSeconds + 2));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void changesToOtherEncoderBetweenKeyFramesOfFirst(Format format) throws Exception {
+        Source first = feed.encodeSource(format, 8, " -bf 0");
+        Source second = feed.encodeSource(format, 8, " -bf 0 -crf 30");
+        feed.recordFile(first, 0);
+        feed.recordFile(second, 4.6);
+
+        assertThat(decodeClip(0, 20))
+                .containsExactlyElementsOf(Iterables.concat(
+                        first.frames().subList(0, 190), second.frames().subList(75, 200)));
     }
 
     @Test

@@ -30,9 +30,6 @@ final class RandomFeed {
     final Map<Integer, Times> audioTimes = new HashMap<>();
     final List<String> events = new ArrayList<>();
 
-    /** A file has started between key frames, which the leader's listing does not show. */
-    boolean hasInexactTimeline;
-
     double nowSeconds;
 
     private final NumberedStream stream;
@@ -125,7 +122,6 @@ final class RandomFeed {
         while (random.nextInt(40) > 0 && !stream.startsGroup(units.get(index))) {
             index++;
         }
-        hasInexactTimeline |= !stream.startsGroup(units.get(index));
         addEvent("reconnection");
         startUpload(feed.startUpload(source));
     }
@@ -167,6 +163,10 @@ final class RandomFeed {
         boolean isRecovered = random.nextBoolean();
         boolean isAppended = random.nextBoolean();
         double skewSeconds = random.nextDouble(-0.3, 0.3);
+        // The first key frame of a stream at a much later time is that of a replayed file.
+        if (skewSeconds > 0.1 && hasUninterruptedGroupBefore(keyIndex, firstIndex)) {
+            skewSeconds *= 40;
+        }
         addEvent("takeover from %d (recovered %b, appended %b, skew %.2f s)"
                 .formatted(getNumber(keyIndex), isRecovered, isAppended, skewSeconds));
         if (isRecovered) {
@@ -184,6 +184,10 @@ final class RandomFeed {
         delaySeconds += skewSeconds;
         nowSeconds = 0;
         writeUnits(endIndex);
+    }
+
+    private boolean hasUninterruptedGroupBefore(int keyIndex, int firstIndex) {
+        return getNumber(keyIndex) - stream.groupFrameCount >= getNumber(firstIndex);
     }
 
     private void closeUpload() throws IOException {

@@ -7,12 +7,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Lists the samples of each fragment in the order of their times. */
 final class Mp4FrameScanner implements FrameScanner {
-    private record ListedSample(Sample sample, long timeMillis, boolean isPrimary) {}
+    private record ListedSample(Sample sample, long timeMillis, boolean isPrimary, boolean isFirst) {}
 
     private final Mp4Movie movie;
     private final Predicate<ByteBuffer> lossDetector;
@@ -45,7 +46,7 @@ final class Mp4FrameScanner implements FrameScanner {
                                             ? bytes.slice((int) (sampleOffset - offset), prefixBytes)
                                             : ByteBuffer.allocate(0));
                     consumer.accept(new Frame(
-                            fragmentOffset, next.timeMillis, next.isPrimary, next.sample.isKeyFrame(), lacksReference));
+                            fragmentOffset, next.timeMillis, next.isPrimary, next.sample.isKeyFrame(), lacksReference, next.isFirst ? 0 : sampleOffset));
                 }
                 if (boxOffset < offset || boxOffset + 2 * Mp4Box.HEADER_BYTES > endOffset) {
                     return boxOffset;
@@ -71,12 +72,13 @@ final class Mp4FrameScanner implements FrameScanner {
     private void listSamples(Mp4Box box) throws MalformedMp4Exception {
         fragmentOffset = boxOffset;
         var listedSamples = new ArrayList<ListedSample>();
+        var listedTrackIds = new HashSet<Long>();
         Mp4Track primary = movie.tracks().get(0);
         for (TrackFragment part : new Mp4Fragment(box, boxOffset, movie).getTracks()) {
             Mp4Track track = part.getTrack();
             for (Sample sample : part.listSamples()) {
                 long timeMillis = (long) (sample.time() * 1000.0 / Math.max(1, track.timescale()));
-                listedSamples.add(new ListedSample(sample, timeMillis, track.equals(primary)));
+                listedSamples.add(new ListedSample(sample, timeMillis, track.equals(primary), listedTrackIds.add(track.id())));
             }
         }
         listedSamples.sort(Comparator.comparingLong(ListedSample::timeMillis));
