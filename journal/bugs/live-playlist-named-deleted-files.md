@@ -12,4 +12,4 @@
 
 **Test.** `LivePlaylistTest.dropsSegmentsOfReplacedFile` and `numbersEachGroupOnceThroughRandomEvents`.
 
-**Still open.** A gateway that first sees the playlist after the deletion numbers it differently. A playlist that was fetched before an overwrite names only the path.
+**Still open.** A playlist that was fetched before an overwrite names only the path.

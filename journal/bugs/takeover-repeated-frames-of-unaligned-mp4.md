@@ -6,8 +6,8 @@
 
 **Cause.** Only the first frame of a fragment had a digest, and two muxers divide their fragments elsewhere. So times decided.
 
-**Fix.** Key frames inside a fragment have digests too, and a clip's piece can end before one.
+**Fix.** Key frames inside a fragment have digests too, and a clip's piece can end before one. A playlist at first lacked the frames before that key frame in its fragment. It now names that fragment with `?fragment=`, and the gateway lowers the sample counts of its `moof` box. Without a byte range on that one segment, ffmpeg 5.1 hung for a minute and failed.
 
-**Cost.** The search reads up to 8 MiB of such a fragment. A playlist names whole fragments, so it lacks the frames before that key frame in its fragment.
+**Cost.** The search reads up to 8 MiB of such a fragment. A gateway of release 0.4 cannot serve the cut fragment.
 
-**Test.** `OverlappingFootageTest.joinsRecordersWhoseFragmentsDiffer`.
+**Tests.** `OverlappingFootageTest.joinsRecordersWhoseFragmentsDiffer`, `listsAllFramesOfRecordersWhoseFragmentsDiffer`, and `PlaybackHttpTest.playsEachFrameOnceWhereRecorderTakesOverInsideFragment`.

@@ -13,6 +13,7 @@ import io.leasefs.protocol.wire.FootagePage;
 import io.leasefs.protocol.wire.ListFootage;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.PlaylistState;
 import io.leasefs.protocol.wire.ReadDelegation;
 import io.leasefs.protocol.wire.RedeemReadLink;
 import io.leasefs.protocol.wire.RedeemedAccess;
@@ -22,7 +23,9 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The operations behind {@link io.leasefs.client.playback.Footage}, which addresses files by id. */
@@ -35,6 +38,9 @@ public final class FootageClient {
 
     /** The heap of a listed file, with its runs, reader and header. */
     private static final int FILE_HEAP_BYTES = 2048;
+
+    /** {@code feedCount} is 0, 1 or more, for the feeds that the leader knows to record at or below the listed path. */
+    public record Listing(List<FootageFile> files, int feedCount) {}
 
     private final AsyncClient client;
     private final MemoryBudget budget;
@@ -83,8 +89,9 @@ public final class FootageClient {
     }
 
     /** Returns the files at or below {@code path} that can have footage between the two times. */
-    public List<FootageFile> listFiles(FilePath path, long fromMillis, long toMillis) throws IOException {
+    public Listing listFiles(FilePath path, long fromMillis, long toMillis) throws IOException {
         var files = new ArrayList<FootageFile>();
+        var feedHashes = new HashSet<Long>();
         ListFootage.Builder request = ListFootage.newBuilder()
                 .setPath(path.toString())
                 .setFromMillis(fromMillis)
@@ -102,9 +109,22 @@ public final class FootageClient {
                     .getFootagePage();
             budget.reserveBytes((long) FILE_HEAP_BYTES * page.getFilesCount() + 8L * page.getSerializedSize());
             files.addAll(page.getFilesList());
+            feedHashes.addAll(page.getFeedHashesList());
             request.clearStartAfterNames().addAllStartAfterNames(page.getNextStartAfterNamesList());
         } while (request.getStartAfterNamesCount() > 0);
-        return files;
+        return new Listing(files, feedHashes.size());
+    }
+
+    /** Offers the leader a live playlist of {@code path}. Is empty unless the leader has another state that is at least as new. */
+    public Optional<PlaylistState> exchangePlaylist(FilePath path, PlaylistState proposal) throws IOException {
+        FootagePage page = waitForResult(client.getMetadata()
+                        .callLeader(MetadataRequest.newBuilder()
+                                .setListFootage(ListFootage.newBuilder()
+                                        .setPath(path.toString())
+                                        .setFromMillis(Long.MAX_VALUE)
+                                        .setPlaylist(proposal))))
+                .getFootagePage();
+        return page.hasPlaylist() ? Optional.of(page.getPlaylist()) : Optional.empty();
     }
 
     /** Like {@link LeaseFsClient#createReadLink}, for the footage within {@code limit}. */

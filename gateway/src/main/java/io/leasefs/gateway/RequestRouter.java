@@ -51,7 +51,7 @@ final class RequestRouter implements HttpServer.RequestHandler {
     private final TusHandler resumableUploads;
     private final S3Handler s3;
     private final ByteString gatewaySecret;
-    private final PlaybackHandler playback = new PlaybackHandler();
+    private final PlaybackHandler playback;
 
     RequestRouter(
             GatewayConfig config,
@@ -62,6 +62,7 @@ final class RequestRouter implements HttpServer.RequestHandler {
         this.sharedClient = sharedClient;
         this.admission = admission;
         this.gatewaySecret = config.credentials().deriveGatewaySecret();
+        this.playback = new PlaybackHandler(gatewaySecret);
         this.corsPolicy = config.corsPolicy();
         this.downloads = new DownloadHandler(timer);
         this.s3 = new S3Handler(sharedClient, admission, downloads, config.s3ServesPrefixes(), gatewaySecret);

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.UrlEscapers;
 import io.leasefs.http.UrlPaths;
+import io.leasefs.protocol.DrainNames;
 import io.leasefs.protocol.security.Permission;
-import io.leasefs.testkit.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
@@ -25,6 +25,8 @@ class FrontPageTest extends EmbeddedGatewayTestCase {
             /pattern/%Y/%H.ts,   /pattern/2027/10.ts, /pattern
             /single/door/a.ts,   /single/door/a.ts,   /single/door
             /label,              /elsewhere/8/a.ts,   /elsewhere/8
+            /number,             /numbers/2001/a.ts,  /numbers/2001
+            /months,             /yard/2027/01/9.ts,  /yard
             """)
     void linksEachFeedToItsDirectory(String name, String path, String expectedDirectory) throws Exception {
         recordFeed(name, path);
@@ -36,22 +38,30 @@ class FrontPageTest extends EmbeddedGatewayTestCase {
     }
 
     @Test
-    @ExpectedFailure("cameras that record into one directory share a row")
     void listsEachCameraOfOneDirectory() throws Exception {
         recordFeed("/flat/1.ts", "/flat/1.ts");
         recordFeed("/flat/2.ts", "/flat/2.ts");
 
-        assertThat(listDirectories(getPage("?search=/flat/", gateway.token))).hasSize(2);
+        assertThat(listDirectories(getPage("?search=/flat/", gateway.token)))
+                .containsExactly("/flat/1.ts", "/flat/2.ts");
+        assertThat(listDirectories(getPage("?search=/flat/2", gateway.token))).containsExactly("/flat/2.ts");
     }
 
     @Test
-    @ExpectedFailure("a feed with a label is linked to the directory of its latest day")
     void linksLabeledFeedToAllOfItsDays() throws Exception {
         recordFeed("/hall-camera", "/hall/2027-01-09/a.ts");
         recordFeed("/hall-camera", "/hall/2027-01-10/a.ts");
 
         assertThat(listDirectories(getPage("?search=hall-camera", gateway.token)))
                 .containsExactly("/hall");
+    }
+
+    @Test
+    void listsCameraOnceAfterDrainOfItsSpool() throws Exception {
+        recordFeed("/drained/door", "/drained/door/day/b.ts");
+        recordFeed(DrainNames.formatName("/drained/door", 7), "/drained/door/day/a.ts");
+
+        assertThat(listDirectories(getPage("?search=/drained/", gateway.token))).containsExactly("/drained/door");
     }
 
     @Test

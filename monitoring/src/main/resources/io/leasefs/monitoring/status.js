@@ -12,7 +12,8 @@ import {Table} from './table.js';
  * @typedef {{isViewComplete: boolean, servers: ChunkServer[], missingChunkCount: string,
  *   underReplicatedChunkCount: string, singleReplicaChunkCount: string, recoveringFileCount: string,
  *   stuckRecoveryCount: string}} Storage
- * @typedef {{serverName: string, bytesPerSecond: string, backlogBytes: string, flushWaitMillis: string, lastError: string}} Receiver
+ * @typedef {{serverName: string, bytesPerSecond: string, backlogBytes: string, flushWaitMillis: string, lastError: string,
+ *   lastErrorMillis: string}} Receiver
  * @typedef {{definition: {directory: string}, state: string, receivers: Receiver[]}} Feed
  * @typedef {{name: string, failureDomain: string, isLive: boolean, isStopping: boolean, feedCount: number, maxFeedCount: number,
  *   bytesPerSecond: string, backlogBytes: string}} IngestServer
@@ -121,12 +122,12 @@ const describeRecording = ({path, state, length, flushAgeMillis, isLowerBound, b
 
 /** @type {(feed: Feed) => Cell[]} */
 const describeFeed = ({definition, state, receivers}) => {
-  const {bytesPerSecond = '0', backlogBytes = '0', flushWaitMillis = '0', lastError = ''} = receivers[0] ?? {};
+  const {bytesPerSecond = '0', backlogBytes = '0', flushWaitMillis = '0', lastError = '', lastErrorMillis = '0'} = receivers[0] ?? {};
   return [
     {text: definition.directory},
     createStateCell(state),
     {text: receivers.map(receiver => receiver.serverName).join(', ')},
-    {text: lastError},
+    {text: lastError && `${formatAge(Math.max(0, Date.now() - +lastErrorMillis))} ago: ${lastError}`, isLong: true},
     {text: formatRate(+bytesPerSecond), value: +bytesPerSecond},
     createBytesCell(backlogBytes),
     {text: `${formatCount(flushWaitMillis)} ms`, value: +flushWaitMillis},

@@ -6,7 +6,8 @@ const COLLATOR = new Intl.Collator('en', {numeric: true});
 
 /**
  * @typedef {'good' | 'warning' | 'critical' | 'unknown' | ''} Tone
- * @typedef {{text: string, value?: number, tone?: Tone, meaning?: string}} Cell A cell with a value is sorted by it.
+ * @typedef {{text: string, value?: number, tone?: Tone, meaning?: string, isLong?: boolean}} Cell A cell with a value is
+ *   sorted by it. A long one wraps.
  * @typedef {{title: string, isNumber?: boolean}} Column
  */
 
@@ -82,8 +83,11 @@ export class Table {
       const element = createElement('tr');
       const [name, ...cells] = row;
       element.appendChild(createElement('td')).append(createElement('div', name.text));
-      element.append(...cells.map(cell =>
-        createElement('td', cell.text, `${cell.tone ?? ''} ${cell.value === undefined ? '' : 'number'}`)));
+      for (const cell of cells) {
+        const className = `${cell.tone ?? ''} ${cell.value === undefined ? '' : 'number'}`;
+        const content = cell.isLong && cell.text ? [createElement('div', cell.text, 'long')] : [];
+        element.appendChild(createElement('td', content.length ? '' : cell.text, className)).append(...content);
+      }
       return element;
     }));
     this.#getPart('nav').hidden = lastPageIndex === 0 && rows.length > 0;

@@ -189,10 +189,11 @@ final class DecodableRuns {
                                     group.startOffset(),
                                     frame -> frame.isPrimary()
                                             && (frame.lacksReference() || frame.offset() >= run.startOffset()))
-                            .thenCompose(result -> result.match() == null || result.match().lacksReference()
-                                    ? completedFuture(false)
-                                    : KeyFrameInterval.lacksKeyFrame(run, group.startOffset())
-                                            .thenApply(lacksKeyFrame -> !lacksKeyFrame));
+                            .thenCompose(result ->
+                                    result.match() == null || result.match().lacksReference()
+                                            ? completedFuture(false)
+                                            : KeyFrameInterval.lacksKeyFrame(run, group.startOffset())
+                                                    .thenApply(lacksKeyFrame -> !lacksKeyFrame));
                 }));
     }
 }

@@ -16,6 +16,7 @@ import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.FootageFile;
 import io.leasefs.protocol.wire.FootageLimit;
+import io.leasefs.protocol.wire.PlaylistState;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -24,6 +25,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
@@ -125,7 +127,8 @@ public final class Footage {
     }
 
     /** Returns what has changed up to {@code end} for a follower that holds {@code knownSegments}, and has got as far as {@code last}. */
-    public SegmentUpdate listSegmentsAfter(Segment last, List<Segment> knownSegments, Instant end) throws IOException {
+    public SegmentUpdate listSegmentsAfter(SegmentPosition last, List<Segment> knownSegments, Instant end)
+            throws IOException {
         long listedFromMillis =
                 knownSegments.stream().mapToLong(Segment::startMillis).min().orElse(Long.MAX_VALUE);
         TimeRange range = TimeRange.fromMillis(Math.min(last.startMillis(), end.toEpochMilli()), end.toEpochMilli());
@@ -139,6 +142,34 @@ public final class Footage {
                             .map(Segment::fileId)
                             .collect(Collectors.toSet()));
         }
+    }
+
+    /** Returns the segments after the last of {@code positions} whose file is gone. It reads no header that {@code knownSegments} have. */
+    public List<Segment> resolveSegments(List<SegmentPosition> positions, List<Segment> knownSegments)
+            throws IOException {
+        if (positions.isEmpty()) {
+            return List.of();
+        }
+        long fromMillis =
+                positions.stream().mapToLong(SegmentPosition::startMillis).min().orElseThrow();
+        long toMillis =
+                positions.stream().mapToLong(SegmentPosition::endMillis).max().orElseThrow();
+        var filesById = new HashMap<Long, Recording>();
+        for (FootageFile entry : listFiles(
+                        Math.max(0, fromMillis - Run.JOIN_TOLERANCE_MILLIS), toMillis + Run.JOIN_TOLERANCE_MILLIS)
+                .files()) {
+            filesById.put(entry.getFileId(), new Recording(client, path, entry));
+        }
+        try {
+            return Segments.resolvePositions(positions, filesById, knownSegments);
+        } finally {
+            filesById.values().forEach(Recording::closeReader);
+        }
+    }
+
+    /** See {@link FootageClient#exchangePlaylist}. */
+    public Optional<PlaylistState> exchangePlaylist(PlaylistState proposal) throws IOException {
+        return client.exchangePlaylist(path, proposal);
     }
 
     /** Returns whether a byte range of the file with {@code fileId} has only a header, or only frames within the limit. */
@@ -238,7 +269,7 @@ public final class Footage {
     }
 
     /** With a limit, a missing path looks like one without footage in that limit, because names show when a camera has recorded. */
-    private List<FootageFile> listFiles(long fromMillis, long toMillis) throws IOException {
+    private FootageClient.Listing listFiles(long fromMillis, long toMillis) throws IOException {
         try {
             return client.listFiles(path, fromMillis, toMillis);
         } catch (LeaseFsException error) {
@@ -246,7 +277,7 @@ public final class Footage {
                     || (error.getCode() != ErrorCode.NOT_FOUND && error.getCode() != ErrorCode.NOT_DIRECTORY)) {
                 throw error;
             }
-            return List.of();
+            return new FootageClient.Listing(List.of(), 0);
         }
     }
 

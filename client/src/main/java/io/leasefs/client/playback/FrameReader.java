@@ -67,8 +67,8 @@ final class FrameReader {
 
     /** Returns the cut before the first primary frame whose timestamp dates it at or after {@code timeMillis}, or else {@code end}. */
     static CompletableFuture<Cut> findFrameCut(Run run, long timeMillis, Cut end) {
-        return MarkSearch.findStart(run, timeMillis).thenCompose(start -> findKeyFrame(run, start.offset())
-                .thenCompose(keySearch -> {
+        return MarkSearch.findStart(run, timeMillis)
+                .thenCompose(start -> findKeyFrame(run, start.offset()).thenCompose(keySearch -> {
                     Frame keyFrame = keySearch.match();
                     if (keyFrame == null || start.timeMillis() > timeMillis) {
                         return completedFuture(end);
@@ -80,7 +80,11 @@ final class FrameReader {
                                     frame -> frame.isPrimary() && frame.timeMillis() + shiftMillis >= timeMillis)
                             .thenApply(search -> search.match() == null
                                     ? end
-                                    : new Cut(search.match().offset(), timeMillis, false, search.match().sampleOffset()));
+                                    : new Cut(
+                                            search.match().offset(),
+                                            timeMillis,
+                                            false,
+                                            search.match().sampleOffset()));
                 }));
     }
 

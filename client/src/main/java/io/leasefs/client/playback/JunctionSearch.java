@@ -71,8 +71,13 @@ final class JunctionSearch {
     /** Searches the last groups of {@code earlierRun} for the first key frames of {@code run}, whatever their times. */
     static CompletableFuture<Optional<Junction>> findJunctionNearEnd(Run run, Run earlierRun) {
         return listAnchors(run, run.getStart())
-                .thenCompose(anchors -> findFirstResult(anchors, anchor -> searchRange(
-                        earlierRun, earlierRun.endMillis() - MAX_EARLINESS_MILLIS, earlierRun.endMillis(), anchor)));
+                .thenCompose(anchors -> findFirstResult(
+                        anchors,
+                        anchor -> searchRange(
+                                earlierRun,
+                                earlierRun.endMillis() - MAX_EARLINESS_MILLIS,
+                                earlierRun.endMillis(),
+                                anchor)));
     }
 
     /**
@@ -83,35 +88,42 @@ final class JunctionSearch {
      * @param streamEndMillis the end of {@code run} and of the runs that continue it
      * @param earlierRuns the one that ends last is the first
      */
-    static CompletableFuture<Optional<Junction>> findLateJunction(Run run, long streamEndMillis, List<Run> earlierRuns) {
+    static CompletableFuture<Optional<Junction>> findLateJunction(
+            Run run, long streamEndMillis, List<Run> earlierRuns) {
         long endMillis = earlierRuns.get(0).endMillis();
-        if (!run.isDiscontinuity() || run.reference() != null || run.startMillis() > endMillis + MAX_CLOCK_SKEW_MILLIS) {
+        if (!run.isDiscontinuity()
+                || run.reference() != null
+                || run.startMillis() > endMillis + MAX_CLOCK_SKEW_MILLIS) {
             return completedFuture(Optional.empty());
         }
-        return listAnchors(run, run.getStart()).thenCompose(anchors -> findFirstResult(anchors, anchor -> findFirstResult(
-                                earlierRuns,
-                                earlier -> searchRange(earlier, endMillis - MAX_EARLINESS_MILLIS, endMillis, anchor)))
-                .thenCompose(found -> {
-                    Junction first = found.orElse(null);
-                    if (first == null || startsStream(first)) {
-                        return completedFuture(Optional.empty());
-                    }
-                    Anchor anchor = anchors.stream()
-                            .filter(candidate -> candidate.cut.offset() == first.start.offset()
-                                    && candidate.cut.hasLeadingFrames() == first.start.hasLeadingFrames())
-                            .findFirst()
-                            .orElseThrow();
-                    long skewMillis = anchor.cut.timeMillis() - first.end.timeMillis();
-                    if (skewMillis <= MAX_LATENESS_MILLIS || streamEndMillis < endMillis + skewMillis) {
-                        return completedFuture(Optional.empty());
-                    }
-                    return findRecurrence(run, anchor, first, skewMillis)
-                            .thenCompose(recurrence -> recurrence.isPresent()
-                                    ? completedFuture(Optional.empty())
-                                    : findSkewedJunction(run, endMillis, skewMillis, earlierRuns)
-                                            .thenApply(last -> last.or(() ->
-                                                    Optional.of(new Junction(first.earlierRun, first.end, anchor.cut)))));
-                }));
+        return listAnchors(run, run.getStart())
+                .thenCompose(anchors -> findFirstResult(
+                                anchors,
+                                anchor -> findFirstResult(
+                                        earlierRuns,
+                                        earlier -> searchRange(
+                                                earlier, endMillis - MAX_EARLINESS_MILLIS, endMillis, anchor)))
+                        .thenCompose(found -> {
+                            Junction first = found.orElse(null);
+                            if (first == null || startsStream(first)) {
+                                return completedFuture(Optional.empty());
+                            }
+                            Anchor anchor = anchors.stream()
+                                    .filter(candidate -> candidate.cut.offset() == first.start.offset()
+                                            && candidate.cut.hasLeadingFrames() == first.start.hasLeadingFrames())
+                                    .findFirst()
+                                    .orElseThrow();
+                            long skewMillis = anchor.cut.timeMillis() - first.end.timeMillis();
+                            if (skewMillis <= MAX_LATENESS_MILLIS || streamEndMillis < endMillis + skewMillis) {
+                                return completedFuture(Optional.empty());
+                            }
+                            return findRecurrence(run, anchor, first, skewMillis)
+                                    .thenCompose(recurrence -> recurrence.isPresent()
+                                            ? completedFuture(Optional.empty())
+                                            : findSkewedJunction(run, endMillis, skewMillis, earlierRuns)
+                                                    .thenApply(last -> last.or(() -> Optional.of(
+                                                            new Junction(first.earlierRun, first.end, anchor.cut)))));
+                        }));
     }
 
     private static boolean startsStream(Junction junction) {
@@ -132,8 +144,16 @@ final class JunctionSearch {
             return findFirstResult(
                     List.<Supplier<CompletableFuture<Optional<Junction>>>>of(
                             () -> searchRange(after, next.timeMillis(), next.timeMillis(), anchor),
-                            () -> searchRange(after, afterMillis - MAX_LATENESS_MILLIS, afterMillis + MAX_LATENESS_MILLIS, anchor),
-                            () -> searchRange(before, beforeMillis - MAX_LATENESS_MILLIS, beforeMillis + MAX_LATENESS_MILLIS, anchor)),
+                            () -> searchRange(
+                                    after,
+                                    afterMillis - MAX_LATENESS_MILLIS,
+                                    afterMillis + MAX_LATENESS_MILLIS,
+                                    anchor),
+                            () -> searchRange(
+                                    before,
+                                    beforeMillis - MAX_LATENESS_MILLIS,
+                                    beforeMillis + MAX_LATENESS_MILLIS,
+                                    anchor)),
                     Supplier::get);
         });
     }
@@ -143,14 +163,18 @@ final class JunctionSearch {
             Run run, long endMillis, long skewMillis, List<Run> earlierRuns) {
         return MarkSearch.findStart(run, endMillis + skewMillis - PiecePlanner.SKEW_MILLIS)
                 .thenCompose(start -> listAnchors(run, start))
-                .thenCompose(anchors -> findFirstResult(anchors, anchor -> findFirstResult(
-                                earlierRuns,
-                                earlier -> searchRun(earlier, anchor.withTime(anchor.cut.timeMillis() - skewMillis)))
-                        .thenApply(found ->
-                                found.map(junction -> new Junction(junction.earlierRun, junction.end, anchor.cut)))));
+                .thenCompose(anchors -> findFirstResult(
+                        anchors,
+                        anchor -> findFirstResult(
+                                        earlierRuns,
+                                        earlier -> searchRun(
+                                                earlier, anchor.withTime(anchor.cut.timeMillis() - skewMillis)))
+                                .thenApply(found -> found.map(
+                                        junction -> new Junction(junction.earlierRun, junction.end, anchor.cut)))));
     }
 
-    private static CompletableFuture<Optional<Junction>> searchRange(Run run, long fromMillis, long toMillis, Anchor anchor) {
+    private static CompletableFuture<Optional<Junction>> searchRange(
+            Run run, long fromMillis, long toMillis, Anchor anchor) {
         return run.endMillis() < fromMillis || run.startMillis() > toMillis
                 ? completedFuture(Optional.empty())
                 : MarkSearch.findStart(run, fromMillis)

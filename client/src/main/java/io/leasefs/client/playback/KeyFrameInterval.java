@@ -47,7 +47,8 @@ final class KeyFrameInterval {
         boolean joinsTwoGroupsLike(Group usual) {
             long intervalCount = Math.round((double) durationMillis / usual.durationMillis);
             return intervalCount >= 2
-                    && 2 * Math.abs(durationMillis - intervalCount * usual.durationMillis) < usual.durationMillis / usual.frameCount
+                    && 2 * Math.abs(durationMillis - intervalCount * usual.durationMillis)
+                            < usual.durationMillis / usual.frameCount
                     && frameCount != usual.frameCount
                     && Math.max(countBeforeGap, frameCount - countBeforeGap) <= usual.frameCount;
         }
@@ -68,11 +69,17 @@ final class KeyFrameInterval {
     /** Measures the group at {@code endOffset} if it is complete, and otherwise that before {@code startOffset}. */
     private static CompletableFuture<Group> measureNeighbor(Run stream, long startOffset, long endOffset) {
         return MarkSearch.findKeyFrameBefore(stream, endOffset + 1)
-                .thenCompose(start -> measureGroup(stream, start.filter(cut -> cut.offset() > startOffset).orElse(stream.getEnd()).offset(), 0))
+                .thenCompose(start -> measureGroup(
+                        stream,
+                        start.filter(cut -> cut.offset() > startOffset)
+                                .orElse(stream.getEnd())
+                                .offset(),
+                        0))
                 .thenCompose(next -> next.durationMillis > 0
                         ? completedFuture(next)
                         : MarkSearch.findKeyFrameBefore(stream, startOffset)
-                                .thenCompose(start -> measureGroup(stream, start.orElse(stream.getEnd()).offset(), 0)));
+                                .thenCompose(start -> measureGroup(
+                                        stream, start.orElse(stream.getEnd()).offset(), 0)));
     }
 
     private static CompletableFuture<Group> measureGroup(Run stream, long startOffset, long gapOffset) {

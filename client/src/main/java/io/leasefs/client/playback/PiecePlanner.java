@@ -334,10 +334,7 @@ final class PiecePlanner {
         boolean isSameRecorder = selection.isContinuation
                 && (run.reference() != null
                         || (!run.isDiscontinuity() && run.startMillis() <= previous.endMillis() + ROUNDING_MILLIS));
-        if (isFollowing
-                || index == 0
-                || isSameRecorder
-                || !canShareFrames(previous, run)) {
+        if (isFollowing || index == 0 || isSameRecorder || !canShareFrames(previous, run)) {
             return completedFuture(Optional.empty());
         }
         var earlierRuns = new ArrayList<>(List.of(previous));
@@ -350,8 +347,8 @@ final class PiecePlanner {
                 earlierRuns.add(earlier);
             }
         }
-        boolean isNear = !selection.successors.isEmpty()
-                || run.startMillis() <= previous.endMillis() + MAX_SEARCHED_GAP_MILLIS;
+        boolean isNear =
+                !selection.successors.isEmpty() || run.startMillis() <= previous.endMillis() + MAX_SEARCHED_GAP_MILLIS;
         return (isNear ? findNearJunction(run, earlierRuns) : completedFuture(Optional.<Junction>empty()))
                 .thenCompose(junction -> junction.isPresent() || !selection.successors.isEmpty()
                         ? completedFuture(junction)
@@ -361,7 +358,8 @@ final class PiecePlanner {
     /** Returns the end of the selections that continue the one at {@code index}, or the highest time if they may go on after the range. */
     private long computeStreamEnd(int index) {
         int lastIndex = index;
-        while (lastIndex + 1 < selections.size() && selections.get(lastIndex + 1).run.startMillis()
+        while (lastIndex + 1 < selections.size()
+                && selections.get(lastIndex + 1).run.startMillis()
                         <= selections.get(lastIndex).run.endMillis() + Run.JOIN_TOLERANCE_MILLIS
                 && lastIndex < index + MAX_SEARCHED_RUN_COUNT) {
             lastIndex++;

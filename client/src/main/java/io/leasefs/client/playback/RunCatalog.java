@@ -31,7 +31,7 @@ final class RunCatalog implements AutoCloseable {
 
     /** Returns at least the files that can have footage between the two times. */
     interface FileLister {
-        List<FootageFile> listFiles(long fromMillis, long toMillis) throws IOException;
+        FootageClient.Listing listFiles(long fromMillis, long toMillis) throws IOException;
     }
 
     /** The first run after a backward step of the feed's clock. */
@@ -63,12 +63,13 @@ final class RunCatalog implements AutoCloseable {
         long toMillis = range.end().toEpochMilli() + Run.JOIN_TOLERANCE_MILLIS;
         for (int attempt = 1; ; attempt++) {
             var catalog = new RunCatalog(range, fromMillis, toMillis);
-            lister.listFiles(fromMillis, toMillis).stream()
+            FootageClient.Listing listing = lister.listFiles(fromMillis, toMillis);
+            listing.files().stream()
                     .sorted(Comparator.comparingLong(FootageFile::getFileId))
                     .forEach(entry -> catalog.files.add(new Recording(client, path, entry)));
             try {
                 List<Run> runs = StreamHeaders.assignHeaders(catalog.listRuns(includesEstimates));
-                SingleFeedCheck.checkRuns(path, runs);
+                SingleFeedCheck.checkRuns(path, runs, listing.feedCount());
                 catalog.runs = filter.filterRuns(runs);
                 return catalog;
             } catch (NotFoundException error) {

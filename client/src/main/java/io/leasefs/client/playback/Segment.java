@@ -8,6 +8,8 @@ import io.leasefs.media.splice.Container;
  *
  * @param container the header of its stream, which starts at {@code headerOffset}
  * @param isDiscontinuity its timestamps may not continue those of the previous segment
+ * @param endSampleOffset usually 0. Otherwise the segment is one MP4 fragment, in which another recorder takes over at the frame with this
+ *     file offset. {@link Container#cutFragment} removes the frames from there on.
  */
 public record Segment(
         String path,
@@ -18,7 +20,8 @@ public record Segment(
         long endOffset,
         long startMillis,
         long endMillis,
-        boolean isDiscontinuity) {
+        boolean isDiscontinuity,
+        long endSampleOffset) {
     public ContainerFormat getFormat() {
         return container.getFormat();
     }
@@ -29,6 +32,21 @@ public record Segment(
     }
 
     public Segment withDiscontinuity() {
-        return new Segment(path, fileId, container, headerOffset, startOffset, endOffset, startMillis, endMillis, true);
+        return new Segment(
+                path,
+                fileId,
+                container,
+                headerOffset,
+                startOffset,
+                endOffset,
+                startMillis,
+                endMillis,
+                true,
+                endSampleOffset);
+    }
+
+    public SegmentPosition getPosition() {
+        return new SegmentPosition(
+                fileId, headerOffset, startOffset, endOffset, startMillis, endMillis, isDiscontinuity, endSampleOffset);
     }
 }

@@ -1,14 +1,19 @@
 package io.leasefs.client.playback;
 
 import com.google.common.collect.Iterables;
+import io.leasefs.client.FootageClient;
 import io.leasefs.client.MemoryBudget;
 import io.leasefs.media.scan.ContainerFormat;
 import io.leasefs.media.splice.Container;
 import io.leasefs.protocol.CaptureMark;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Divides pieces at their key frames. */
@@ -69,7 +74,9 @@ final class Segments {
                     start = cut;
                 }
             }
-            if (includesLastGroup || !piece.equals(Iterables.getLast(pieces))) {
+            if (piece.end().sampleOffset() > 0) {
+                addCutFragment(groups, piece, start);
+            } else if (includesLastGroup || !piece.equals(Iterables.getLast(pieces))) {
                 groups.add(new Group(piece, start, piece.end()));
             }
         }
@@ -82,6 +89,46 @@ final class Segments {
             }
         }
         return segments;
+    }
+
+    /** The fragment in which {@code piece} ends is a segment of its own, because a player cannot get it as stored. */
+    private static void addCutFragment(List<Group> groups, Piece piece, Cut start) throws IOException {
+        Cut end = piece.end();
+        Cut keyFrame = FootageClient.waitForResult(MarkSearch.findKeyFrame(piece.run(), end.offset()));
+        var fragmentStart = new Cut(end.offset(), Math.min(keyFrame.timeMillis(), end.timeMillis()));
+        long endOffset = end.offset();
+        while (endOffset <= end.sampleOffset() && endOffset < piece.run().endOffset()) {
+            ByteBuffer header = FootageClient.waitForResult(piece.run().file().readBytes(endOffset, 2 * Long.BYTES));
+            long boxBytes = header.limit() < 2 * Long.BYTES
+                    ? 0
+                    : header.getInt(0) == 1 ? header.getLong(Long.BYTES) : Integer.toUnsignedLong(header.getInt(0));
+            long remainingBytes = piece.run().endOffset() - endOffset;
+            endOffset += boxBytes < Long.BYTES ? remainingBytes : Math.min(boxBytes, remainingBytes);
+        }
+        groups.add(new Group(piece, start, fragmentStart));
+        groups.add(new Group(piece, fragmentStart, new Cut(endOffset, end.timeMillis(), false, end.sampleOffset())));
+    }
+
+    static List<Segment> resolvePositions(
+            List<SegmentPosition> positions, Map<Long, Recording> filesById, List<Segment> knownSegments)
+            throws IOException {
+        var containersByHeader = new HashMap<List<Long>, Container>();
+        knownSegments.forEach(
+                known -> containersByHeader.put(List.of(known.fileId(), known.headerOffset()), known.container()));
+        List<Optional<Segment>> segments = Futures.mapInParallel(positions, position -> {
+            Recording file = filesById.get(position.fileId());
+            if (file == null) {
+                return CompletableFuture.completedFuture(Optional.empty());
+            }
+            Container known = containersByHeader.get(List.of(position.fileId(), position.headerOffset()));
+            return (known == null
+                            ? file.getContainer(position.headerOffset())
+                            : CompletableFuture.completedFuture(Optional.of(known)))
+                    .thenApply(container -> container.map(header -> position.toSegment(file.getPath(), header)));
+        });
+        return segments.subList(segments.lastIndexOf(Optional.<Segment>empty()) + 1, segments.size()).stream()
+                .map(Optional::orElseThrow)
+                .toList();
     }
 
     static long computeDurationMillis(List<Piece> pieces) {
@@ -107,7 +154,7 @@ final class Segments {
         long headerOffset = piece.run().headerOffset();
         long startOffset = Math.max(start.offset(), headerOffset + container.getHeaderBytes());
         if (startOffset < end.offset()) {
-            boolean isDiscontinuity = start.equals(piece.start())
+            boolean isDiscontinuity = start.offset() == piece.start().offset()
                     && !segments.isEmpty()
                     && (!piece.isContinuation() || piece.run().isDiscontinuity());
             segments.add(new Segment(
@@ -119,7 +166,8 @@ final class Segments {
                     end.offset(),
                     start.timeMillis(),
                     Math.max(start.timeMillis(), end.timeMillis()),
-                    isDiscontinuity));
+                    isDiscontinuity,
+                    end.sampleOffset()));
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.leasefs.client.playback;
 
 import io.leasefs.client.FootageClient;
+import io.leasefs.media.time.CaptureTimer;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ErrorCode;
@@ -13,10 +14,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** The leader does not know the feeds of all files. Two directories with other frames for the same time have one each. */
+/**
+ * The leader does not know the feeds of all files. Two directories with other frames for the same time have one each. Two such files of one
+ * directory can also be two encodings of one camera, so the count of feeds that the leader knows there decides.
+ */
 final class SingleFeedCheck {
     /** The files of one feed overlap by less at the change of a dated directory, except after a takeover. */
     private static final long MIN_COMPARED_OVERLAP_MILLIS = 5000;
+
+    /** A longer overlap in one directory is taken for two cameras if the leader has forgotten their feeds. */
+    private static final long MAX_TAKEOVER_MILLIS = 60_000;
 
     private static final int MAX_COMPARISON_COUNT = 4;
     private static final int MAX_SEARCH_COUNT = 4;
@@ -37,19 +44,60 @@ final class SingleFeedCheck {
 
     private SingleFeedCheck() {}
 
-    static void checkRuns(FilePath path, List<Run> runs) throws IOException {
+    static void checkRuns(FilePath path, List<Run> runs, int feedCount) throws IOException {
         checkOverlaps(path, runs, false);
         checkOverlaps(path, runs, true);
+        if (feedCount != 1) {
+            checkFiles(path, runs, feedCount == 0 ? MAX_TAKEOVER_MILLIS : MIN_COMPARED_OVERLAP_MILLIS);
+        }
+    }
+
+    /** Sums only the overlaps that follow each other without a gap, because one feed can have many takeovers. */
+    private static void checkFiles(FilePath path, List<Run> runs, long allowedMillis) throws IOException {
+        Map<String, Run> lastRunsByDirectory = new HashMap<>();
+        var sum = new DirectoryOverlap();
+        long endMillis = 0;
+        int comparedCount = 0;
+        for (Run run : sortRuns(runs, false)) {
+            String directory = run.file().getDirectory();
+            Run earlier = lastRunsByDirectory.get(directory);
+            lastRunsByDirectory.merge(directory, run, SingleFeedCheck::selectLaterRun);
+            if (earlier == null
+                    || earlier.endMillis() <= run.startMillis() + Run.JOIN_TOLERANCE_MILLIS
+                    || earlier.file().equals(run.file())
+                    || earlier.clockStepCount() != run.clockStepCount()) {
+                continue;
+            }
+            var overlap = new Overlap(earlier, run);
+            sum = run.startMillis() > endMillis + CaptureTimer.MAX_PAUSE_MILLIS ? new DirectoryOverlap() : sum;
+            sum.overlaps.add(overlap);
+            sum.totalMillis += overlap.getMillis();
+            endMillis = Math.max(endMillis, run.startMillis() + overlap.getMillis());
+            if (sum.totalMillis > allowedMillis && comparedCount++ < MAX_COMPARISON_COUNT) {
+                if (!hasCommonFrame(sum.overlaps)) {
+                    throw createRefusal(path, overlap);
+                }
+                sum = new DirectoryOverlap();
+            }
+        }
+    }
+
+    private static List<Run> sortRuns(List<Run> runs, boolean isEstimated) {
+        return runs.stream()
+                .filter(run -> run.isEstimated() == isEstimated)
+                .sorted(Comparator.comparingLong(Run::startMillis))
+                .toList();
+    }
+
+    private static Run selectLaterRun(Run last, Run next) {
+        return next.endMillis() > last.endMillis() ? next : last;
     }
 
     private static void checkOverlaps(FilePath path, List<Run> runs, boolean isEstimated) throws IOException {
         Map<String, Run> lastRunsByDirectory = new HashMap<>();
         Map<Set<String>, DirectoryOverlap> overlapsByPair = new HashMap<>();
         int comparedCount = 0;
-        for (Run run : runs.stream()
-                .filter(run -> run.isEstimated() == isEstimated)
-                .sorted(Comparator.comparingLong(Run::startMillis))
-                .toList()) {
+        for (Run run : sortRuns(runs, isEstimated)) {
             String directory = run.file().getDirectory();
             lastRunsByDirectory.values().removeIf(last -> last.endMillis() <= run.startMillis());
             for (Run earlier : lastRunsByDirectory.values()) {
@@ -77,8 +125,7 @@ final class SingleFeedCheck {
                     }
                 }
             }
-            lastRunsByDirectory.merge(
-                    directory, run, (last, next) -> next.endMillis() > last.endMillis() ? next : last);
+            lastRunsByDirectory.merge(directory, run, SingleFeedCheck::selectLaterRun);
         }
     }
 
@@ -93,8 +140,14 @@ final class SingleFeedCheck {
                 .toList()) {
             Run run = overlap.later;
             if (FootageClient.waitForResult(MarkSearch.findKeyFrame(run, run.startOffset())
-                            .thenCompose(start -> JunctionSearch.findJunction(run, start, List.of(overlap.earlier))))
-                    .isPresent()) {
+                                    .thenCompose(
+                                            start -> JunctionSearch.findJunction(run, start, List.of(overlap.earlier))))
+                            .isPresent()
+                    // The clocks of two recorders can differ by more than that search covers.
+                    || FootageClient.waitForResult(JunctionSearch.findJunctionNearEnd(run, overlap.earlier))
+                            .isPresent()
+                    || FootageClient.waitForResult(JunctionSearch.findJunctionNearEnd(overlap.earlier, run))
+                            .isPresent()) {
                 return true;
             }
         }
@@ -104,7 +157,7 @@ final class SingleFeedCheck {
     private static LeaseFsException createRefusal(FilePath path, Overlap overlap) {
         return LeaseFsException.create(
                 ErrorCode.INVALID_ARGUMENT,
-                "%s holds several feeds: %s and %s have different footage of %s; name one feed's directory",
+                "%s holds several feeds: %s and %s have different footage of %s; name one feed's directory or file",
                 path,
                 overlap.earlier.file().getPath(),
                 overlap.later.file().getPath(),

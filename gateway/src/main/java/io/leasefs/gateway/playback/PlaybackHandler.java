@@ -2,6 +2,7 @@ package io.leasefs.gateway.playback;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import io.leasefs.client.LeaseFsClient;
 import io.leasefs.client.LeaseFsInputStream;
 import io.leasefs.client.playback.Clip;
@@ -36,7 +37,11 @@ public final class PlaybackHandler {
     private static final Set<ErrorCode> NAME_ERRORS =
             Set.of(ErrorCode.NOT_FOUND, ErrorCode.NOT_DIRECTORY, ErrorCode.IS_DIRECTORY);
 
-    private final PlaylistSender playlists = new PlaylistSender();
+    private final PlaylistSender playlists;
+
+    public PlaybackHandler(ByteString gatewaySecret) {
+        playlists = new PlaylistSender(gatewaySecret);
+    }
 
     /** Returns the range of the parameters {@code from} and {@code to}. */
     public static TimeRange parseRange(HttpExchange exchange) throws HttpStatusException {
@@ -72,7 +77,7 @@ public final class PlaybackHandler {
             } else if (exchange.hasParameter("playlist")) {
                 startResponse(exchange, "playlist", "from", "to", "window", PlaylistSender.DECODER_RESET);
                 playlists.sendPlaylist(exchange, footage, path, parseRange(exchange), limit);
-            } else if (limit.equals(TimeRange.ALL)) {
+            } else if (limit.equals(TimeRange.ALL) && !exchange.hasParameter(CutFragment.PARAMETER)) {
                 return false;
             } else {
                 sendSegment(exchange, client, footage, path, limit);
@@ -119,43 +124,58 @@ public final class PlaybackHandler {
         }
     }
 
-    /** A link with a limit reads a file only in the ranges that its playlist names. */
+    private static LeaseFsInputStream openSegmentFile(LeaseFsClient client, String path, TimeRange limit)
+            throws IOException {
+        try {
+            return client.openFile(path);
+        } catch (LeaseFsException error) {
+            throw NAME_ERRORS.contains(error.getCode()) && !limit.equals(TimeRange.ALL) ? createRefusal(limit) : error;
+        }
+    }
+
+    private static HttpStatusException createRefusal(TimeRange limit) {
+        return new HttpStatusException(
+                HttpStatus.FORBIDDEN_403,
+                "this link covers only the footage of " + limit + "; add ?player, ?timeline, ?clip or ?playlist");
+    }
+
+    /** Sends a range that a playlist names. A link with a limit reads no other. */
     private static void sendSegment(
             HttpExchange exchange, LeaseFsClient client, Footage footage, String path, TimeRange limit)
             throws IOException {
-        var refusal = new HttpStatusException(
-                HttpStatus.FORBIDDEN_403,
-                "this link covers only the footage of " + limit + "; add ?player, ?timeline, ?clip or ?playlist");
+        boolean isLimited = !limit.equals(TimeRange.ALL);
+        HttpStatusException refusal = isLimited ? createRefusal(limit) : CutFragment.createRefusal();
+        CutFragment fragment = exchange.hasParameter(CutFragment.PARAMETER) ? CutFragment.parseQuery(exchange) : null;
         Matcher range = BOUNDED_RANGE.matcher(exchange.getRangeHeader());
-        if (!range.matches() || !exchange.getAllParameters().isEmpty()) {
+        if (!range.matches()
+                || (fragment == null && !exchange.getAllParameters().isEmpty())) {
             throw refusal;
         }
         long startOffset = Long.parseLong(range.group(1));
         long endOffset = Long.parseLong(range.group(2)) + 1;
-        LeaseFsInputStream input;
-        try {
-            input = client.openFile(path);
-        } catch (LeaseFsException error) {
-            throw NAME_ERRORS.contains(error.getCode()) ? refusal : error;
-        }
-        try (input) {
-            if (startOffset >= endOffset || !footage.isWithinLimit(input.getFileId(), startOffset, endOffset)) {
+        try (LeaseFsInputStream input = openSegmentFile(client, path, limit)) {
+            long fileId = input.getFileId();
+            if (startOffset >= endOffset
+                    || (isLimited && !footage.isWithinLimit(fileId, startOffset, endOffset))
+                    || (isLimited && fragment != null && !fragment.isWithinLimit(footage, fileId))) {
                 throw refusal;
             }
-            if (endOffset > input.getKnownLength()) {
+            if (Math.max(endOffset, fragment == null ? 0 : fragment.sampleOffset() + 1) > input.getKnownLength()) {
                 input.refreshLength();
             }
+            if (endOffset > input.getKnownLength()) {
+                throw refusal;
+            }
             input.seek(startOffset);
+            HttpExchange.BodySource source =
+                    fragment == null ? input::read : fragment.openFragment(exchange, input, startOffset);
             input.setExpectedEndOffset(endOffset);
             exchange.setHeader("Cache-Control", "no-store");
             exchange.setHeader("Accept-Ranges", "bytes");
             exchange.setHeader(
                     "Content-Range", "bytes %d-%d/%d".formatted(startOffset, endOffset - 1, input.getKnownLength()));
             exchange.sendStream(
-                    HttpStatus.PARTIAL_CONTENT_206,
-                    ContentTypes.getContentType(path),
-                    endOffset - startOffset,
-                    input::read);
+                    HttpStatus.PARTIAL_CONTENT_206, ContentTypes.getContentType(path), endOffset - startOffset, source);
         }
     }
 }

@@ -1,7 +1,7 @@
 package io.leasefs.gateway.playback;
 
-import com.google.common.collect.Iterables;
 import io.leasefs.client.playback.Segment;
+import io.leasefs.client.playback.SegmentPosition;
 import io.leasefs.client.playback.TimeRange;
 import io.leasefs.client.playback.UnplayableFootageException;
 import io.leasefs.media.scan.ContainerFormat;
@@ -23,19 +23,23 @@ import org.jspecify.annotations.Nullable;
  * @param firstSequence the count of segments that a live playlist has dropped
  * @param droppedDiscontinuityCount the count of discontinuities among those
  * @param lastSegment the position of a live playlist, also if that segment has been dropped
+ * @param targetSeconds the rounded duration of the longest segment that it has had, so that it changes as rarely as RFC 8216 allows
+ * @param version counts the changes of a live playlist, at all gateways
  */
 record Playlist(
         List<Segment> segments,
         long firstSequence,
         long droppedDiscontinuityCount,
-        @Nullable Segment lastSegment) {
+        @Nullable SegmentPosition lastSegment,
+        long targetSeconds,
+        long version) {
     static final String CONTENT_TYPE = "application/vnd.apple.mpegurl";
 
     /** A player needs three segments to start. */
     private static final int MIN_KEPT_SEGMENT_COUNT = 6;
 
     Playlist(List<Segment> segments, long firstSequence) {
-        this(segments, firstSequence, 0, Iterables.getLast(segments, null));
+        this(segments, firstSequence, 0, null, computeTargetSeconds(segments), 0);
     }
 
     /** Drops the segments up to the last one in {@code fileIds}. Numbers are consecutive, so none can be dropped from the middle. */
@@ -61,15 +65,31 @@ record Playlist(
         return dropSegments(joined, keptIndex);
     }
 
+    long getEndSequence() {
+        return firstSequence + segments.size();
+    }
+
+    private static long computeTargetSeconds(List<Segment> segments) {
+        return segments.stream()
+                .mapToLong(segment -> Math.round((segment.endMillis() - segment.startMillis()) / 1000.0))
+                .reduce(1, Math::max);
+    }
+
     private Playlist dropSegments(List<Segment> allSegments, int keptIndex) {
+        if (keptIndex == 0 && allSegments.size() == segments.size()) {
+            return this;
+        }
+        List<Segment> keptSegments = List.copyOf(allSegments.subList(keptIndex, allSegments.size()));
         return new Playlist(
-                List.copyOf(allSegments.subList(keptIndex, allSegments.size())),
+                keptSegments,
                 firstSequence + keptIndex,
                 droppedDiscontinuityCount
                         + allSegments.subList(0, keptIndex).stream()
                                 .filter(Segment::isDiscontinuity)
                                 .count(),
-                Iterables.getLast(allSegments, lastSegment));
+                allSegments.getLast().getPosition(),
+                Math.max(targetSeconds, computeTargetSeconds(keptSegments)),
+                version + 1);
     }
 
     /**
@@ -115,12 +135,7 @@ record Playlist(
 
     /** {@code uriFormatter} gives the URI of a file's path. */
     void writeTo(Writer text, UnaryOperator<String> uriFormatter, boolean isLive, boolean isEnded) throws IOException {
-        long maxMillis = segments.stream()
-                .mapToLong(segment -> segment.endMillis() - segment.startMillis())
-                .max()
-                .orElse(0);
-        text.write("#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:" + Math.max(1, Math.round(maxMillis / 1000.0))
-                + "\n");
+        text.write("#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:" + targetSeconds + "\n");
         text.write("#EXT-X-MEDIA-SEQUENCE:" + firstSequence + "\n");
         text.write(
                 isLive
@@ -147,7 +162,7 @@ record Playlist(
             text.write("#EXTINF:" + BigDecimal.valueOf(Math.max(1, segment.endMillis() - segment.startMillis()), 3)
                     + ",\n");
             text.write("#EXT-X-BYTERANGE:" + (segment.endOffset() - segment.startOffset()) + "@" + segment.startOffset()
-                    + "\n" + uri + "\n");
+                    + "\n" + uri + (segment.endSampleOffset() > 0 ? CutFragment.formatQuery(segment) : "") + "\n");
         }
         if (isEnded) {
             text.write("#EXT-X-ENDLIST\n");
@@ -155,7 +170,7 @@ record Playlist(
     }
 
     /** A takeover can have replaced {@code last} with a segment of another file. Then the times decide, which differ slightly between two recorders. */
-    private static List<Segment> selectNewSegments(Segment last, List<Segment> recentSegments) {
+    private static List<Segment> selectNewSegments(SegmentPosition last, List<Segment> recentSegments) {
         for (int index = recentSegments.size() - 1; index >= 0; index--) {
             Segment segment = recentSegments.get(index);
             if (segment.fileId() == last.fileId()

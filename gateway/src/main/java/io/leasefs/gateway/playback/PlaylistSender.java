@@ -2,19 +2,23 @@ package io.leasefs.gateway.playback;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Comparators;
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import io.leasefs.client.playback.Footage;
 import io.leasefs.client.playback.Footage.SegmentUpdate;
-import io.leasefs.client.playback.Segment;
+import io.leasefs.client.playback.SegmentPosition;
 import io.leasefs.client.playback.TimeRange;
 import io.leasefs.http.HttpExchange;
 import io.leasefs.http.HttpStatusException;
 import io.leasefs.http.UrlPaths;
 import io.leasefs.protocol.config.Units;
+import io.leasefs.protocol.wire.PlaylistState;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
@@ -23,12 +27,12 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import org.eclipse.jetty.http.HttpStatus;
 
 /**
- * Answers {@code ?playlist}. A live playlist numbers its segments from the time in its URL, so all gateways agree. Each keeps what it has
- * sent, so that a reload reads only the newest indexes, and footage that arrives late renumbers nothing.
+ * Answers {@code ?playlist}. The segments of a live playlist depend on when it was reloaded, so the gateways agree on each change through
+ * the leader. Each keeps the result, so that a reload reads only the newest indexes. The first one numbers the segments from the time in the URL.
  */
 final class PlaylistSender {
     /** With this parameter, a player states that it resets its decoders for each header. */
@@ -40,8 +44,8 @@ final class PlaylistSender {
     /** A playlist with an end in the future ends this long after it, when the last flush has arrived. */
     private static final Duration END_DELAY = Duration.ofSeconds(15);
 
-    /** A gateway that lacks a playlist counts the segments of this much time, which stays below the limit if key frames extend it. */
-    private static final Duration MAX_COUNTED_DURATION = Footage.MAX_PLAYLIST_DURATION.minusMinutes(5);
+    /** A playlist that no gateway has shared counts the segments of this much time, which stays below the limit if key frames extend it. */
+    static final Duration MAX_COUNTED_DURATION = Footage.MAX_PLAYLIST_DURATION.minusMinutes(5);
 
     /** For earlier times it assumes this many per millisecond, which is more than there were, so that players skip ahead. */
     private static final double MAX_SEGMENTS_PER_MILLI = 0.005;
@@ -51,6 +55,9 @@ final class PlaylistSender {
     /** A response holds lists of a cached playlist's segments, and the segments themselves once the cache has dropped them. */
     private static final int CACHED_SEGMENT_HEAP_BYTES = 96;
 
+    /** After this many changes by other gateways during one reload, it gets the last of them. */
+    private static final int MAX_ATTEMPT_COUNT = 3;
+
     private record LiveKey(String path, TimeRange range, TimeRange limit, Duration window) {}
 
     private final Cache<LiveKey, Playlist> livePlaylists = CacheBuilder.newBuilder()
@@ -59,6 +66,12 @@ final class PlaylistSender {
             .weigher((LiveKey _, Playlist playlist) -> 10 + playlist.segments().size())
             .expireAfterAccess(Duration.ofMinutes(10))
             .build();
+
+    private final HashFunction keyFunction;
+
+    PlaylistSender(ByteString gatewaySecret) {
+        keyFunction = Hashing.hmacSha256(gatewaySecret.toByteArray());
+    }
 
     void sendPlaylist(HttpExchange exchange, Footage footage, String path, TimeRange requestedRange, TimeRange limit)
             throws IOException {
@@ -105,31 +118,50 @@ final class PlaylistSender {
         });
     }
 
-    /** The listing of the recent segments also proves that the caller may read the cached ones. */
+    /** Each call to the leader also proves that the caller may read the cached segments. */
     private Playlist updatePlaylist(HttpExchange exchange, Footage footage, LiveKey key, Instant now)
             throws IOException {
-        Playlist cached = livePlaylists.getIfPresent(key);
-        Segment last = cached == null ? null : cached.lastSegment();
-        Playlist base;
-        SegmentUpdate update;
-        if (cached != null && last != null) {
-            exchange.reserveMemory(
-                    (long) CACHED_SEGMENT_HEAP_BYTES * cached.segments().size());
-            base = cached;
-            update = footage.listSegmentsAfter(last, cached.segments(), key.range.end());
-        } else {
-            long skippedMillis = computeSkippedMillis(key, now);
-            base = new Playlist(List.of(), (long) (skippedMillis * MAX_SEGMENTS_PER_MILLI));
-            var countedRange = new TimeRange(key.range.start().plusMillis(skippedMillis), key.range.end());
-            update = new SegmentUpdate(footage.listSegments(countedRange, false), Set.of());
+        ByteString sharedKey = ByteString.copyFrom(keyFunction
+                .hashString(
+                        "playlist %d %s %s %s %s"
+                                .formatted(SharedPlaylist.FORMAT_VERSION, key.range, key.limit, key.window, key.path),
+                        UTF_8)
+                .asBytes());
+        Playlist playlist = requireNonNullElse(livePlaylists.getIfPresent(key), new Playlist(List.of(), 0));
+        if (playlist.version() == 0) {
+            playlist = adoptSharedPlaylist(footage, sharedKey, playlist);
         }
-        return requireNonNull(livePlaylists
-                .asMap()
-                .compute(
-                        key,
-                        (_, current) -> (current == null || current.lastSegment() == null ? base : current)
-                                .dropFiles(update.removedFileIds())
-                                .appendSegments(update.recentSegments(), key.window)));
+        exchange.reserveMemory(
+                (long) CACHED_SEGMENT_HEAP_BYTES * playlist.segments().size());
+        for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+            Playlist proposal = addRecentSegments(footage, key, playlist, now);
+            playlist = adoptSharedPlaylist(footage, sharedKey, proposal);
+            if (playlist.equals(proposal)) {
+                break;
+            }
+        }
+        livePlaylists.asMap().merge(key, playlist, (cached, next) -> cached.version() > next.version() ? cached : next);
+        return playlist;
+    }
+
+    /** Returns {@code own} if the leader accepts it. */
+    private static Playlist adoptSharedPlaylist(Footage footage, ByteString sharedKey, Playlist own)
+            throws IOException {
+        Optional<PlaylistState> shared = footage.exchangePlaylist(SharedPlaylist.encodePlaylist(sharedKey, own));
+        return shared.isPresent() ? SharedPlaylist.decodePlaylist(shared.get(), own, footage) : own;
+    }
+
+    private static Playlist addRecentSegments(Footage footage, LiveKey key, Playlist playlist, Instant now)
+            throws IOException {
+        SegmentPosition last = playlist.lastSegment();
+        if (last == null) {
+            long skippedMillis = computeSkippedMillis(key, now);
+            var countedRange = new TimeRange(key.range.start().plusMillis(skippedMillis), key.range.end());
+            return new Playlist(List.of(), (long) (skippedMillis * MAX_SEGMENTS_PER_MILLI))
+                    .appendSegments(footage.listSegments(countedRange, false), key.window);
+        }
+        SegmentUpdate update = footage.listSegmentsAfter(last, playlist.segments(), key.range.end());
+        return playlist.dropFiles(update.removedFileIds()).appendSegments(update.recentSegments(), key.window);
     }
 
     /** Returns the time at the start of a playlist whose segments are not counted. It rises in steps, within which all gateways agree. */

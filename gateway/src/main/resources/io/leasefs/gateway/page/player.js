@@ -20,7 +20,7 @@ const getElement = (id) => document.getElementById(id);
 let player = null;
 /** @type {?number} The end of the loaded playlist, or null if it grows. */
 let playlistEnd = null;
-/** @type {TimeRange & {spans: TimeRange[], gaps: TimeRange[]}} */
+/** @type {TimeRange & {spans: TimeRange[], gaps: TimeRange[], failure?: ?Error}} */
 let day = { start: 0, end: 0, spans: [], gaps: [] };
 let selectedTime = Date.now();
 let playRequestCount = 0;
@@ -76,7 +76,11 @@ function showMessage(text) {
 }
 
 /** @param {Error} error */
-const showError = (error) => showMessage(`Error: ${error.message}`);
+const formatError = (error) => `Error: ${error.message}`;
+/** @param {Error} error */
+const showError = (error) => showMessage(formatError(error));
+/** @param {Error & {status?: number}} error */
+const isTemporary = (error) => !error.status || error.status >= 500;
 
 /**
  * Shows the error of a playback. After one of the network or the cluster, calls `retry` unless another playback starts first.
@@ -85,7 +89,7 @@ const showError = (error) => showMessage(`Error: ${error.message}`);
 function handleFailure(error, retry) {
   showError(error);
   const requestNumber = playRequestCount;
-  if (!error.status || error.status >= 500) {
+  if (isTemporary(error)) {
     setTimeout(() => requestNumber === playRequestCount && retry(), RETRY_MILLIS);
   }
 }
@@ -109,12 +113,22 @@ function selectTime(time) {
   drawTimelines();
 }
 
+/** After a failure of the network or the cluster, the next periodic refresh repeats the request, also for a past day. */
 async function refreshDay() {
   const requestedDay = day;
-  Object.assign(requestedDay, await fetchTimeline(day.start, day.end));
+  const failure = requestedDay.failure;
+  try {
+    Object.assign(requestedDay, await fetchTimeline(day.start, day.end), { failure: null });
+  } catch (error) {
+    requestedDay.failure = isTemporary(error) ? error : null;
+    throw error;
+  }
   if (requestedDay === day) {
     drawTimelines();
     listGaps();
+    if (failure && getElement("message").textContent === formatError(failure)) {
+      showMessage("");
+    }
   }
 }
 
@@ -352,15 +366,21 @@ function markTime(id) {
   getElement(id).dataset.markedTime = selectedTime;
 }
 
-/** Plays from the time in the URL's fragment, or else live, or else from the start of a link's range, or else the latest footage. */
+/** Plays from the time in the URL's fragment, or else from the start of a link's range, or else live, or else the latest footage. */
 async function startPage() {
   const time = Date.parse(decodeURIComponent(location.hash.slice(1)));
   if (!Number.isNaN(time)) {
     return playFrom(time);
   }
   const requestNumber = playRequestCount;
-  const isLive = (await fetchTimeline(Date.now() - HOUR_MILLIS, null)).spans.at(-1)?.live;
-  const spans = isLive ? [] : (await fetchTimeline(null, null)).spans;
+  const hasRange = "hasRange" in document.documentElement.dataset;
+  let isLive, spans;
+  try {
+    isLive = !hasRange && (await fetchTimeline(Date.now() - HOUR_MILLIS, null)).spans.at(-1)?.live;
+    spans = isLive ? [] : (await fetchTimeline(null, null)).spans;
+  } catch (error) {
+    return requestNumber === playRequestCount && handleFailure(error, startPage);
+  }
   const lastSpan = spans.at(-1);
   if (requestNumber !== playRequestCount) {
     return;
@@ -368,7 +388,7 @@ async function startPage() {
   if (isLive) {
     playLive();
   } else if (lastSpan) {
-    await playFrom("hasRange" in document.documentElement.dataset ? spans[0].start : Math.max(lastSpan.start, lastSpan.end - HOUR_MILLIS));
+    await playFrom(hasRange ? spans[0].start : Math.max(lastSpan.start, lastSpan.end - HOUR_MILLIS));
   } else {
     selectTime(Date.now());
     showMessage("No footage.");
@@ -396,5 +416,5 @@ getElement("mark-to").onclick = () => markTime("clip-to");
 getElement("zone").textContent = Intl.DateTimeFormat().resolvedOptions().timeZone;
 document.title = document.querySelector("h1").textContent = decodeURIComponent(location.pathname.replace(/^.*?\/(files|links\/[^/]+)(?=\/|$)/, "")) || "/";
 window.onhashchange = () => startPage().catch(showError);
-setInterval(() => day.end > Date.now() - HOUR_MILLIS && !document.hidden && refreshDay().catch(showError), REFRESH_MILLIS);
+setInterval(() => (day.failure || day.end > Date.now() - HOUR_MILLIS) && !document.hidden && refreshDay().catch(showError), REFRESH_MILLIS);
 startPage().catch(showError);

@@ -16,6 +16,7 @@ import io.leasefs.testkit.Programs;
 import io.leasefs.testkit.embedded.EmbeddedCluster;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -92,7 +93,16 @@ abstract class FootageTestCase {
                         .as("%s is allowed", segment)
                         .isTrue();
                 input.seek(segment.startOffset());
-                bytes.write(input.readNBytes((int) (segment.endOffset() - segment.startOffset())));
+                byte[] segmentBytes = input.readNBytes((int) (segment.endOffset() - segment.startOffset()));
+                if (segment.endSampleOffset() > 0) {
+                    assertThat(segment.container()
+                                    .cutFragment(
+                                            ByteBuffer.wrap(segmentBytes),
+                                            segment.startOffset(),
+                                            segment.endSampleOffset()))
+                            .isTrue();
+                }
+                bytes.write(segmentBytes);
             }
         }
         return bytes.toByteArray();

@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.NavigableMap;
@@ -30,6 +31,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -161,13 +163,11 @@ class LivePlaylistTest {
     }
 
     @Test
-    @ExpectedFailure("a gateway estimates the numbers of a live playlist that has run for over a day")
     void numbersSegmentsEquallyAtGatewayThatStartsDaysLater() throws Exception {
         assertEqualNumbersAfterRestart(50 * 3600);
     }
 
     @Test
-    @ExpectedFailure("a gateway that sees a live playlist first after a spool's upload counts the late segments too")
     void numbersSegmentsEquallyAfterLateFootage() throws Exception {
         Source source = feed.encodeSource(Format.TS, 3, "");
         nowSeconds = 200;
@@ -180,7 +180,6 @@ class LivePlaylistTest {
     }
 
     @Test
-    @ExpectedFailure("a gateway that sees a live playlist first after an expiry does not count the deleted segments")
     void numbersSegmentsEquallyAfterDeletion() throws Exception {
         Source source = feed.encodeSource(Format.TS, 3, "");
         nowSeconds = 200;
@@ -203,9 +202,58 @@ class LivePlaylistTest {
         assertThat(parseTag(loadText(""), "TARGETDURATION")).isEqualTo(targetSeconds);
     }
 
-    /** Group {@code n} of the source must keep the number {@code n} through roll-overs, clock steps and deletions. */
+    @Test
+    @ExpectedFailure("a file with a higher id counts as recorded after each clock step of an earlier file")
+    void omitsLateFootageAfterClockStep() throws Exception {
+        Source source = feed.encodeSource(Format.TS, 9, "");
+        nowSeconds = 200;
+        Upload upload = feed.startUpload(source);
+        upload.writeSeconds(0, 3, 100);
+        loadText("");
+        recordFile(feed.encodeSource(Format.TS, 1, " -vf vflip"), 90);
+        upload.writeSeconds(3, 6, 40);
+        loadText("");
+        upload.writeSeconds(6, 9, 43);
+
+        assertThat(loadEntries("").values())
+                .extracting(Entry::startSeconds)
+                .containsExactly(100.0, 101.0, 102.0, 40.0, 41.0, 42.0, 43.0, 44.0);
+    }
+
+    @Test
+    void keepsTargetDurationAfterLongGroupHasLeftWindow() throws Exception {
+        nowSeconds = 200;
+        feed.recordFile(feed.encodeSource(Format.TS, 8, " -g 100"), 0);
+        assertThat(parseTag(loadText("&window=5s"), "TARGETDURATION")).isEqualTo(4);
+        feed.recordFile(feed.encodeSource(Format.TS, 10, ""), 8);
+
+        assertThat(parseTag(loadText("&window=5s"), "TARGETDURATION")).isEqualTo(4);
+        restartGateway();
+        assertThat(parseTag(loadText("&window=5s"), "TARGETDURATION")).isEqualTo(4);
+    }
+
+    @Test
+    void continuesPlaylistThatIsLongerThanItsSharedPart() throws Exception {
+        Source source = feed.encodeSource(Format.TS, 1, " -an -g 1 -s 32x32");
+        nowSeconds = 3000;
+        Upload upload = feed.startUpload(source);
+        for (int index = 0; index < SharedPlaylist.MAX_SEGMENT_COUNT + 100; index++) {
+            upload.writeFrames(index % 25, index % 25 + 1, 0.5 * index);
+        }
+        upload.waitForFlush();
+        feed.recordFile(source, 2500);
+        loadText("");
+        feed.recordFile(source, 2400);
+        String expectedText = loadText("");
+
+        restartGateway();
+
+        assertThat(loadText("")).isEqualTo(expectedText).contains("#EXT-X-MEDIA-SEQUENCE:0\n");
+    }
+
+    /** Group {@code n} of the source must keep the number {@code n} through roll-overs, clock steps, deletions, late footage and changes of the gateway. */
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4})
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
     void numbersEachGroupOnceThroughRandomEvents(long seed) throws Exception {
         var random = new SplittableRandom(seed);
         Source source = feed.encodeSource(Format.TS, 24, " -s 64x48");
@@ -213,30 +261,52 @@ class LivePlaylistTest {
         var expectedStarts = new ArrayList<Double>();
         var closedPaths = new ArrayDeque<String>();
         var startsBySequence = new TreeMap<Long, Double>();
-        var deletedPaths = new ArrayList<String>();
+        var unlistedPaths = new ArrayList<String>();
         Upload upload = feed.startUpload(source);
+        var gatewayRandom = new SplittableRandom(-seed);
+        Source lateSource = feed.encodeSource(Format.TS, 1, " -s 64x48 -vf vflip");
+        boolean hasClockStep = false;
+        double gapSeconds = 0;
         double seconds = 0;
         int fileSecond = 0;
+        int[] events = IntStream.range(0, 12)
+                .map(step -> step == 0 ? -1 : random.nextInt(4))
+                .toArray();
         for (int step = 0; step < 12; step++) {
-            int event = step == 0 ? -1 : random.nextInt(4);
+            int event = events[step];
             if (event == 0) {
                 upload.writer.closeAtEnd();
                 closedPaths.add(upload.filePath);
                 upload = feed.startUpload(source);
                 fileSecond = 0;
+                gapSeconds = hasClockStep ? 0 : seconds + 2;
                 seconds += 5;
             } else if (event == 1) {
+                hasClockStep = true;
+                gapSeconds = 0;
                 seconds -= 60;
             } else if (event == 2 && !closedPaths.isEmpty()) {
-                deletedPaths.add(closedPaths.remove());
-                gateway.client.deletePath(deletedPaths.getLast(), false);
+                unlistedPaths.add(closedPaths.remove());
+                gateway.client.deletePath(unlistedPaths.getLast(), false);
+            }
+            // omitsLateFootageAfterClockStep has the case of a later step in the open file.
+            if (event == 3
+                    && gapSeconds > 0
+                    && Arrays.stream(events, step, 12)
+                            .takeWhile(next -> next != 0)
+                            .noneMatch(next -> next == 1)) {
+                unlistedPaths.add(recordFile(lateSource, gapSeconds));
+                gapSeconds = 0;
+            }
+            if (step > 0 && gatewayRandom.nextBoolean()) {
+                restartGateway();
             }
             upload.writeSeconds(fileSecond, fileSecond + 2, seconds);
             expectedStarts.addAll(List.of(seconds, seconds + 1));
             seconds += 2;
             fileSecond += 2;
             loadEntries("").forEach((sequence, entry) -> {
-                assertThat(deletedPaths).noneMatch(URI.create(entry.target).getPath()::endsWith);
+                assertThat(unlistedPaths).noneMatch(URI.create(entry.target).getPath()::endsWith);
                 assertThat(entry.startSeconds).isEqualTo(expectedStarts.get(sequence.intValue()));
                 startsBySequence.put(sequence, entry.startSeconds);
             });

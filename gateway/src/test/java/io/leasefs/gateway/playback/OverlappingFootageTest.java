@@ -8,14 +8,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Bytes;
 import io.leasefs.client.CreateOptions;
+import io.leasefs.client.FeedMembership;
 import io.leasefs.client.LeaseFsOutputStream;
 import io.leasefs.client.playback.TimeRange;
 import io.leasefs.client.playback.Timeline;
 import io.leasefs.gateway.playback.TestFeed.Format;
 import io.leasefs.gateway.playback.TestFeed.Source;
 import io.leasefs.gateway.playback.TestFeed.Upload;
+import io.leasefs.protocol.DrainNames;
 import io.leasefs.testkit.Clips;
-import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.Programs;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -137,7 +138,6 @@ class OverlappingFootageTest extends FootageTestCase {
     }
 
     @Test
-    @ExpectedFailure("a segment consists of whole fragments")
     void listsAllFramesOfRecordersWhoseFragmentsDiffer() throws Exception {
         recordUnalignedTakeover(" -bf 0");
 
@@ -232,15 +232,54 @@ class OverlappingFootageTest extends FootageTestCase {
         assertThat(decodeClip(0, 20))
                 .containsExactlyElementsOf(Iterables.concat(
                         first.frames().subList(0, 190), second.frames().subList(75, 200)));
+        if (format == Format.MP4) {
+            assertThat(feed.footage.listSegments(createRange(7, 8.5), true))
+                    .extracting(segment -> segment.endMillis() - segment.startMillis())
+                    .containsExactly(600L, 1000L);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 8})
+    void refusesTwoCamerasInOneDirectory(int fileSeconds) throws Exception {
+        recordIntoOneDirectory(8, fileSeconds, feed.path + "/a", feed.path + "/b");
+
+        assertThatThrownBy(() -> feed.footage.openClip(createRange(0, 20))).hasMessageContaining("several feeds");
+        assertThatThrownBy(() -> feed.footage.getTimeline(TimeRange.ALL)).hasMessageContaining("several feeds");
     }
 
     @Test
-    @ExpectedFailure("a file does not store its feed, so files of one directory count as two encoders of one camera")
-    void refusesTwoCamerasInOneDirectory() throws Exception {
-        feed.recordFile(feed.encodeSource(Format.TS, 8, ""), 0);
-        feed.recordFile(feed.encodeSource(Format.TS, 8, " -vf vflip"), 1);
+    void refusesLongOverlapInOneDirectoryWhoseFeedsAreForgotten() throws Exception {
+        recordIntoOneDirectory(70, 70, "", "");
 
         assertThatThrownBy(() -> feed.footage.openClip(createRange(0, 20))).hasMessageContaining("several feeds");
+    }
+
+    @Test
+    void joinsLongDrainOfOtherEncoderOfOneFeed() throws Exception {
+        recordIntoOneDirectory(70, 70, feed.path + "/a", DrainNames.formatName(feed.path + "/a", 7));
+
+        assertThat(decodeClip(0, 100)).hasSize(25 * 71);
+    }
+
+    /** Records two streams without a common frame, one second apart. An empty name stands for no feed. */
+    private void recordIntoOneDirectory(int seconds, int fileSeconds, String... feedNames) throws Exception {
+        for (int index = 0; index < feedNames.length; index++) {
+            Source source = feed.encodeSource(Format.TS, seconds, " -an -bf 0 -s 64x48 -crf " + (20 + index));
+            for (int second = 0; second < seconds; second += fileSeconds) {
+                String filePath = "%s/%d-%d.ts".formatted(feed.path, index, second);
+                LeaseFsOutputStream output = client.createFile(filePath, CreateOptions.DEFAULT.withCreateParents(true));
+                if (!feedNames[index].isEmpty()) {
+                    FeedMembership.createNamed(client.getAsyncClient(), feedNames[index], output.getFileId())
+                            .joinFeed()
+                            .join();
+                }
+                Upload upload = feed.new Upload(source, filePath, output);
+                upload.writeUnflushed(Arrays.copyOf(source.bytes(), 3 * 188), second + index);
+                upload.writeSeconds(second, second + fileSeconds, second + index);
+                upload.writer.closeAtEnd();
+            }
+        }
     }
 
     /** The successor has the frames 80 to 204, so its fragments start five frames after those of the primary. */

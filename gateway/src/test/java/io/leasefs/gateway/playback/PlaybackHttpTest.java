@@ -19,6 +19,7 @@ import io.leasefs.gateway.playback.TestFeed.Upload;
 import io.leasefs.http.UrlPaths;
 import io.leasefs.protocol.error.PermissionDeniedException;
 import io.leasefs.testkit.Clips;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
@@ -115,6 +116,45 @@ class PlaybackHttpTest extends EmbeddedGatewayTestCase {
         assertThatThrownBy(() -> gateway.client.redeemReadLink(
                         Splitter.on('/').splitToList(link).get(2), feed.path))
                 .isInstanceOf(PermissionDeniedException.class);
+    }
+
+    @Test
+    void playsEachFrameOnceWhereRecorderTakesOverInsideFragment() throws Exception {
+        Source first = feed.encodeSource(Format.MP4, 4, " -bf 0");
+        Source second = feed.encodeSource(Format.MP4, 4, " -bf 0 -vf vflip");
+        feed.recordFile(first, 0);
+        feed.recordFile(second, 2.6);
+        String link = SignedLinks.createLink(gateway.client, feed.path, Duration.ofHours(1), createRange(-1, 10));
+        String playlist = readText(link + "?playlist");
+        String target = playlist.lines()
+                .filter(line -> line.contains("?fragment="))
+                .findFirst()
+                .orElseThrow();
+        String fileTarget = "/" + target.substring(target.indexOf("day"));
+        var bytes = new ByteArrayOutputStream();
+        bytes.write(first.bytes(), 0, Clips.findFragment(first.bytes(), 3));
+        int startOffset = bytes.size();
+        String range = "bytes=%d-%d".formatted(startOffset, startOffset + 99);
+        bytes.write(sendRequest(link + fileTarget, range).body());
+        bytes.write(sendRequest(link + fileTarget, "bytes=%d-%d".formatted(startOffset + 100, first.bytes().length - 1))
+                .body());
+
+        assertThat(feed.decodeFrames(bytes.toByteArray()))
+                .isEqualTo(first.frames().subList(0, 90));
+        assertThat(Clips.decodeFrames(
+                        "-i %s%s%s?playlist&to=%s".formatted(gateway.getScheme(), gateway.address, link, getTime(10))))
+                .startsWith(first.frames().subList(0, 90).toArray(String[]::new))
+                .doesNotContain(first.frames().get(90));
+        assertThat(sendRequest("/files" + feed.path + fileTarget, range).statusCode())
+                .isEqualTo(206);
+        String shortLink = SignedLinks.createLink(gateway.client, feed.path, Duration.ofHours(1), createRange(0, 2));
+        assertThat(sendRequest(shortLink + fileTarget, range).statusCode()).isEqualTo(403);
+        for (String offsets : List.of("", "0-1-2", "3-2-1-0", "0-100-200-300", "0-100-200-999999999")) {
+            assertThat(sendRequest("/files" + feed.path + "/day%200/0.mp4?fragment=" + offsets, range)
+                            .statusCode())
+                    .as(offsets)
+                    .isEqualTo(400);
+        }
     }
 
     @Test

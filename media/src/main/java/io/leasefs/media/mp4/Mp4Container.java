@@ -12,6 +12,7 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -107,6 +108,32 @@ public final class Mp4Container implements Container {
     @Override
     public FrameScanner createFrameScanner() {
         return new Mp4FrameScanner(this);
+    }
+
+    @Override
+    public boolean cutFragment(ByteBuffer bytes, long offset, long sampleOffset) {
+        try {
+            Mp4Box box = Mp4Box.parseHeader(bytes);
+            if (!box.getType().equals("moof") || box.getSize() > bytes.limit()) {
+                return false;
+            }
+            var fragment = new Mp4Fragment(new Mp4Box(bytes.slice(0, (int) box.getSize())), offset, movie);
+            Mp4Track primary = movie.tracks().get(0);
+            OptionalDouble endSeconds = fragment.findTracks(primary.id()).stream()
+                    .flatMap(part -> part.listSamples().stream())
+                    .filter(sample -> offset + sample.offset() == sampleOffset)
+                    .mapToDouble(sample -> (double) sample.time() / primary.timescale())
+                    .findFirst();
+            endSeconds.ifPresent(seconds -> fragment.getTracks()
+                    .forEach(part -> part.listSamples().stream()
+                            .filter(sample ->
+                                    (double) sample.time() / part.getTrack().timescale() >= seconds)
+                            .findFirst()
+                            .ifPresent(part::removeSamplesFrom)));
+            return endSeconds.isPresent();
+        } catch (MalformedMp4Exception error) {
+            return false;
+        }
     }
 
     @Override

@@ -46,7 +46,12 @@ final class Mp4FrameScanner implements FrameScanner {
                                             ? bytes.slice((int) (sampleOffset - offset), prefixBytes)
                                             : ByteBuffer.allocate(0));
                     consumer.accept(new Frame(
-                            fragmentOffset, next.timeMillis, next.isPrimary, next.sample.isKeyFrame(), lacksReference, next.isFirst ? 0 : sampleOffset));
+                            fragmentOffset,
+                            next.timeMillis,
+                            next.isPrimary,
+                            next.sample.isKeyFrame(),
+                            lacksReference,
+                            next.isFirst ? 0 : sampleOffset));
                 }
                 if (boxOffset < offset || boxOffset + 2 * Mp4Box.HEADER_BYTES > endOffset) {
                     return boxOffset;
@@ -78,7 +83,8 @@ final class Mp4FrameScanner implements FrameScanner {
             Mp4Track track = part.getTrack();
             for (Sample sample : part.listSamples()) {
                 long timeMillis = (long) (sample.time() * 1000.0 / Math.max(1, track.timescale()));
-                listedSamples.add(new ListedSample(sample, timeMillis, track.equals(primary), listedTrackIds.add(track.id())));
+                listedSamples.add(
+                        new ListedSample(sample, timeMillis, track.equals(primary), listedTrackIds.add(track.id())));
             }
         }
         listedSamples.sort(Comparator.comparingLong(ListedSample::timeMillis));

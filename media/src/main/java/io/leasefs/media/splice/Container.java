@@ -29,6 +29,17 @@ public interface Container {
 
     FrameScanner createFrameScanner();
 
+    /**
+     * Removes the video frame at {@code sampleOffset} of the file, and the later samples of all tracks, from an MP4 fragment. Its length
+     * stays the same.
+     *
+     * @param bytes start with the whole {@code moof} box at {@code offset} of the file, which is changed in place
+     * @return false if that box has no such frame
+     */
+    default boolean cutFragment(ByteBuffer bytes, long offset, long sampleOffset) {
+        return false;
+    }
+
     /** Returns the time from one timestamp to a later one. */
     default long subtractTimestamps(long timeMillis, long earlierMillis) {
         return timeMillis - earlierMillis;

@@ -10,7 +10,12 @@ package io.leasefs.media.splice;
  * @param sampleOffset its own file offset if other frames of its track precede it in its MP4 fragment, and otherwise 0
  */
 public record Frame(
-        long offset, long timeMillis, boolean isPrimary, boolean isKeyFrame, boolean lacksReference, long sampleOffset) {
+        long offset,
+        long timeMillis,
+        boolean isPrimary,
+        boolean isKeyFrame,
+        boolean lacksReference,
+        long sampleOffset) {
     public Frame(long offset, long timeMillis, boolean isPrimary, boolean isKeyFrame, boolean lacksReference) {
         this(offset, timeMillis, isPrimary, isKeyFrame, lacksReference, 0);
     }

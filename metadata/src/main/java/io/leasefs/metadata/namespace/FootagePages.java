@@ -1,7 +1,10 @@
 package io.leasefs.metadata.namespace;
 
 import com.google.common.collect.Iterables;
+import com.google.common.hash.Hashing;
+import io.leasefs.metadata.wire.FeedRecord;
 import io.leasefs.protocol.CaptureRuns;
+import io.leasefs.protocol.DrainNames;
 import io.leasefs.protocol.FilePath;
 import io.leasefs.protocol.MediaNames;
 import io.leasefs.protocol.error.LeaseFsException;
@@ -116,7 +119,20 @@ public final class FootagePages {
         }
     }
 
+    private void addFeed(FileInode file) {
+        FeedRecord feed = page.getFeedHashesCount() < 2 ? state.getFeeds().findFeed(file.id()) : null;
+        if (feed != null) {
+            long hash = Hashing.murmur3_128()
+                    .hashUnencodedChars(DrainNames.getCameraName(feed.getName()))
+                    .asLong();
+            if (!page.getFeedHashesList().contains(hash)) {
+                page.addFeedHashes(hash);
+            }
+        }
+    }
+
     private void addFile(FileInode file) {
+        addFeed(file);
         long fromMillis = request.getFromMillis();
         long toMillis = request.getToMillis();
         if (!file.isOpen() && CaptureSummary.isOutsideRange(file.packedCaptureRun(), fromMillis, toMillis)) {

@@ -57,6 +57,7 @@ final class RequestHandler {
     private final ChangeWatchers watchers;
     private final CompletedCommands completedCommands;
     private final MetadataResponse pingResponse;
+    private final PlaylistStates playlists = new PlaylistStates();
 
     RequestHandler(
             long term,
@@ -126,7 +127,11 @@ final class RequestHandler {
             case LIST_FOOTAGE ->
                 answerRead(
                         caller,
-                        response -> response.setFootagePage(FootagePages.buildPage(state, request.getListFootage())));
+                        response -> response.setFootagePage(
+                                request.getListFootage().hasPlaylist()
+                                        ? playlists.exchangeState(
+                                                request.getListFootage().getPlaylist())
+                                        : FootagePages.buildPage(state, request.getListFootage())));
             case LIST_CHUNKS ->
                 answerRead(caller, response -> response.setChunkList(reader.listChunks(request.getListChunks())));
             case LIST_TRASH ->

@@ -2,6 +2,7 @@ package io.leasefs.recorder.upload;
 
 import io.leasefs.client.FeedClient;
 import io.leasefs.client.runtime.Failures;
+import io.leasefs.protocol.DrainNames;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.error.UnauthenticatedException;
 import io.leasefs.protocol.wire.ClaimFeed;
@@ -28,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  * background, so that a roll-over does not wait for the leader. The cluster deletes a file that closes empty.
  */
 public final class ClaimedFeed implements Destination {
-    private static final String DRAIN_INFIX = "/drain-";
     private static final int RETRY_DELAY_MILLIS = 1000;
     private static final int RECOVERY_QUERY_INTERVAL_MILLIS = 200;
 
@@ -106,7 +106,7 @@ public final class ClaimedFeed implements Destination {
 
     /** Another recorder may own the feed of {@code owner}, so the files of a drain form a feed of their own. */
     public static ClaimedFeed createForDrain(RecorderLoop loop, FeedClient feeds, FeedOwner owner, FileNames names) {
-        String name = owner.getName() + DRAIN_INFIX + Long.toHexString(owner.getRecorderId());
+        String name = DrainNames.formatName(owner.getName(), owner.getRecorderId());
         return new ClaimedFeed(
                 loop, feeds, owner.toBuilder().setName(name).build(), names, Mode.START, true, "", () -> false);
     }
@@ -252,7 +252,7 @@ public final class ClaimedFeed implements Destination {
                         .setIngestServerName(name.equals(owner.getName()) ? ingestServerName : "")
                         .setIsSeries(names.isSeries()
                                 && ingestServerName.isEmpty()
-                                && !name.endsWith(DRAIN_INFIX + Long.toHexString(owner.getRecorderId())))
+                                && !name.endsWith(DrainNames.formatName("", owner.getRecorderId())))
                         .build());
     }
 

@@ -211,6 +211,51 @@ class PlayerPageTest {
     }
 
     @Test
+    void linkWithTimeRangeThatCoversThePresentOpensAtItsStart() throws Exception {
+        double startSeconds = Math.floor(TestFeed.getSeconds(Instant.now())) - 600;
+        feed.recordFile(feed.encodeSource(Format.TS, 3, ""), startSeconds);
+        TestFeed.Upload upload = feed.startUpload(feed.encodeSource(Format.TS, 10, ""));
+        upload.writeSeconds(0, 10, startSeconds + 590);
+        byte[] response = gateway.getPath("%s?link=1h&from=%s&to=%s"
+                        .formatted(feed.path, TestFeed.getTime(startSeconds), TestFeed.getTime(startSeconds + 7200)))
+                .body();
+
+        browser.openUrl(gateway.getScheme()
+                + gateway.address
+                + new ObjectMapper().readTree(response).get("link").asText());
+
+        waitUntil("playback has started", () -> browser.evaluateCondition("player !== null"));
+        assertThat(Instant.parse(browser.evaluateExpression("location.hash.slice(1) || '" + Instant.EPOCH + "'")))
+                .isEqualTo(TestFeed.getTime(startSeconds));
+        upload.writer.closeAtEnd();
+    }
+
+    @Test
+    void repeatsFirstRequestsAfterOutageOfTheNetwork() throws Exception {
+        feed.recordFile(feed.encodeSource(Format.TS, 3, ""), 0);
+        browser.openUrl(gateway.getFileUrl(feed.path) + "?player");
+        browser.waitForText("#message", "^End of the footage.$");
+        try {
+            browser.setOffline(true);
+            browser.evaluateExpression("(stopPlayback(), location.hash = '')");
+            browser.waitForText("#message", "^Error");
+        } finally {
+            browser.setOffline(false);
+        }
+        browser.waitForText("#message", "^End of the footage.$");
+
+        try {
+            browser.setOffline(true);
+            browser.clickElement("#previous-day");
+            browser.waitForText("#message", "^Error");
+        } finally {
+            browser.setOffline(false);
+        }
+        browser.waitForText("#gap-summary", "^No footage on this day$");
+        assertThat(browser.getTexts("#message").getFirst()).isEmpty();
+    }
+
+    @Test
     void resumesAfterOutageOfTheNetwork() throws Exception {
         feed.recordFile(feed.encodeSource(Format.TS, 3, ""), 0);
         browser.openUrl(gateway.getFileUrl(feed.path) + "?player");

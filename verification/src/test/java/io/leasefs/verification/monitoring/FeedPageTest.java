@@ -68,6 +68,25 @@ final class FeedPageTest {
     }
 
     @Test
+    void datesLongErrorOfCameraAndKeepsItsFiguresInView() throws Exception {
+        browser.evaluateExpression("""
+                (parse => Response.prototype.json = async function () {
+                  const overview = await parse.call(this);
+                  const receiver = {
+                    serverName: 'ingest-1', lastError: 'no answer '.repeat(50), lastErrorMillis: Date.now() - 3.5 * 3600e3};
+                  overview.members.forEach(member => member.feeds =
+                    [{definition: {directory: '/cameras/door'}, state: 'RECORDING', receivers: [receiver]}]);
+                  return overview;
+                })(Response.prototype.json).name""");
+
+        browser.waitForText("#feeds tr", "no answer");
+        assertThat(browser.evaluateCondition(
+                        "document.querySelector('#feeds td:last-child').getBoundingClientRect().right <= innerWidth"))
+                .isTrue();
+        assertThat(browser.getTexts("#feeds td")).anyMatch(text -> text.startsWith("3 h ago: no answer"));
+    }
+
+    @Test
     void reportsStopOfLastGateway() throws Exception {
         LocalNode gateway = nodes.getGateways().getFirst();
 
