@@ -149,7 +149,11 @@ final class BlockFetch implements ClientLoop.Operation {
     }
 
     private void acceptPackets(VerifiedPackets packets, long limitOffset) {
-        block.addPackets(packets, limitOffset);
+        if (isMarkFetch) {
+            block.addResponse(packets, limitOffset);
+        } else {
+            block.addPackets(packets, limitOffset);
+        }
         endRound();
         // After a failure the rest is left to a new fetch, which has a timeout of its own.
         if (block.getEndOffset() < endOffset && deadline == null && !endsAfterFirstResponse) {

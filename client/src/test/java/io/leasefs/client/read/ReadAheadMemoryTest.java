@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leasefs.client.simulation.SimulatedClient;
 import io.leasefs.client.simulation.SimulatedClientFixture;
 import io.leasefs.protocol.CaptureTime;
-import io.leasefs.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -20,7 +19,6 @@ class ReadAheadMemoryTest extends SimulatedClientFixture {
     }
 
     @Test
-    @ExpectedFailure("the read-ahead budget counts payload bytes, but a block also keeps the headers of its packets")
     void smallPacketsStayNearTheBudget() throws IOException {
         assertThat(measurePeakBytes(8)).isLessThanOrEqualTo(2L * BUDGET_BYTES);
     }
