@@ -8,7 +8,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** The command line of {@link DensityBenchmark}. */
-@Command(name = "density", description = "Run many feeds on one modelled hard disk without an SSD, in simulated time.")
+@Command(name = "density", description = "Run many feeds on one modelled hard disk, in simulated time.")
 final class DensityCommand extends ReportCommand {
     @Option(names = "--replicas", paramLabel = "COUNT", description = "The open replicas. Default: ${DEFAULT-VALUE}.")
     int replicaCount = 1000;
@@ -27,11 +27,20 @@ final class DensityCommand extends ReportCommand {
             description = "Charge reads of the journal, which the page cache otherwise serves.")
     boolean isJournalUncached;
 
+    @Option(
+            names = "--ssd-journal-size",
+            paramLabel = "SIZE",
+            description = "Put a journal of this size on a modelled SSD. Default: one of 16GiB on the disk.")
+    Long ssdJournalBytes = 0L;
+
+    @Option(names = "--admission", description = "Let the store slow the newest feeds before its journal fills.")
+    boolean usesAdmission;
+
     @Option(names = "--seed", paramLabel = "NUMBER", description = "The random seed. Default: ${DEFAULT-VALUE}.")
     int seed = 1;
 
     @Override
     Report runBenchmark() throws IOException {
-        return new DensityBenchmark(replicaCount, flushBytes, duration, !isJournalUncached, seed).runBenchmark();
+        return new DensityBenchmark(replicaCount, flushBytes, duration, !isJournalUncached, ssdJournalBytes, usesAdmission, seed).runBenchmark();
     }
 }

@@ -12,24 +12,31 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
 
-/** Runs many equal feeds and 20 MB/s of reads on a modelled hard disk of 24 TB, which has its own journal. */
-public record DensityBenchmark(int replicaCount, long flushBytes, Duration duration, boolean cachesJournal, long seed) {
+/**
+ * Runs many equal feeds and 20 MB/s of reads on a modelled hard disk of 24 TB.
+ *
+ * @param ssdJournalBytes the size of a journal on a modelled SSD, or 0 if the disk has its own journal
+ * @param usesAdmission whether the feeds state their pace, so that the store slows the newest before its journal fills
+ */
+public record DensityBenchmark(int replicaCount, long flushBytes, Duration duration, boolean cachesJournal, long ssdJournalBytes, boolean usesAdmission, long seed) {
     private static final long CAPACITY_BYTES = 24_000_000_000_000L;
     private static final int CHUNK_BYTES = 64 << 20;
     private static final int PERIOD_COUNT = 6;
 
     /** The store is in a steady state if {@code journalFraction} and {@code backlogBytes} stop growing. */
-    public record Period(WaitSummary flushWaits, double busyFraction, double journalFraction, long backlogBytes) {
+    public record Period(WaitSummary flushWaits, double busyFraction, double flushFraction, double destagingFraction, double journalFraction, long backlogBytes, long maxExcessBytesPerSecond) {
         String formatRow() {
             return String.format(
                     Locale.ROOT,
-                    "%7.0f %7.0f %7.0f %5.0f%% %7.0f%% %11d",
+                    "%7.0f %7.0f %7.0f %5.0f%% %7.0f%% %9.0f%% %7.0f%% %11d %12.1f",
                     flushWaits.p50Millis(),
                     flushWaits.p99Millis(),
                     flushWaits.maxMillis(),
                     100 * busyFraction,
+                    100 * flushFraction,
+                    100 * destagingFraction,
                     100 * journalFraction,
-                    backlogBytes / 1_000_000);
+                    backlogBytes / 1_000_000, maxExcessBytesPerSecond / 1e6);
         }
     }
 
@@ -37,7 +44,7 @@ public record DensityBenchmark(int replicaCount, long flushBytes, Duration durat
     public record DensityReport(List<Period> periods, List<String> errors) implements Report {
         @Override
         public String formatText() {
-            return "    p50     p99   worst   busy  journal  backlog MB\n"
+            return "    p50     p99   worst   busy  flushes  destaging  journal  backlog MB  excess MB/s\n"
                     + periods.stream().map(Period::formatRow).collect(Collectors.joining("\n"));
         }
     }
@@ -47,14 +54,23 @@ public record DensityBenchmark(int replicaCount, long flushBytes, Duration durat
         checkArgument(
                 flushBytes > 0 && flushBytes <= 4 << 20, "--flush-size must be 1 to 4MiB, got %s bytes", flushBytes);
         checkArgument(duration.isPositive(), "--duration must be positive, got %s", duration);
+        checkArgument(ssdJournalBytes >= 0, "--ssd-journal-size must not be negative, got %s bytes", ssdJournalBytes);
+    }
+
+    /** A run without an SSD and without admission. */
+    public DensityBenchmark(int replicaCount, long flushBytes, Duration duration, boolean cachesJournal, long seed) {
+        this(replicaCount, flushBytes, duration, cachesJournal, 0, false, seed);
     }
 
     /** The run ends early if the journal is nearly full, because a cluster's writers then leave the disk. */
     public DensityReport runBenchmark() throws IOException {
-        ModelledServer server = ModelledServer.formatServer(CAPACITY_BYTES, seed);
+        ModelledServer server = ModelledServer.formatServer(CAPACITY_BYTES, ssdJournalBytes, seed);
         server.disk().setCachingJournal(cachesJournal);
         var feeds = new ModelledFeeds(server, CHUNK_BYTES, (_, _) -> {});
         feeds.enableChecksums();
+        if (usesAdmission) {
+            feeds.enablePace();
+        }
         feeds.startEqualFeeds(replicaCount, (int) flushBytes);
         AgingBenchmark.scheduleRead(server);
         List<Period> periods = new ArrayList<>();
@@ -62,17 +78,23 @@ public record DensityBenchmark(int replicaCount, long flushBytes, Duration durat
         while (periods.size() < PERIOD_COUNT && !status.isNearlyFull()) {
             long startNanos = server.loop().getNanoTime();
             long startBusyNanos = server.queue().getBusyNanos();
+            long startWriteNanos = server.queue().getWriteNanos();
+            long startDestagingNanos = server.queue().getDestagingNanos();
+            long maxExcessBytesPerSecond = 0;
             long elapsedNanos = 0;
             while (elapsedNanos < duration.toNanos() / PERIOD_COUNT && !status.isNearlyFull()) {
                 server.loop().runFor(Duration.ofSeconds(1));
                 status = server.store().describeJournal();
+                maxExcessBytesPerSecond = Math.max(maxExcessBytesPerSecond, status.feedLoad().getExcessBytesPerSecond());
                 elapsedNanos = server.loop().getNanoTime() - startNanos;
             }
             periods.add(new Period(
                     feeds.takeWaits(),
                     (double) (server.queue().getBusyNanos() - startBusyNanos) / elapsedNanos,
+                    (double) (server.queue().getWriteNanos() - startWriteNanos) / elapsedNanos,
+                    (double) (server.queue().getDestagingNanos() - startDestagingNanos) / elapsedNanos,
                     (double) status.usedBytes() / status.sizeBytes(),
-                    status.backlogBytes()));
+                    status.backlogBytes(), maxExcessBytesPerSecond));
         }
         long endSeconds = Duration.ofNanos(server.loop().getNanoTime()).toSeconds();
         return new DensityReport(

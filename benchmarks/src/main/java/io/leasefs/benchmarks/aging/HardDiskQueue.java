@@ -17,30 +17,62 @@ final class HardDiskQueue {
     private static final long OPERATION_NANOS = 6_700_000;
     private static final long MEGABYTES_PER_SECOND = 157;
 
+    /** A SATA SSD syncs in 0.5 ms, which the model charges as three operations. */
+    private static final long SSD_OPERATION_NANOS = 167_000;
+
+    private static final long SSD_MEGABYTES_PER_SECOND = 500;
+
     private final SimulatedLoop loop;
+    private final long operationNanos;
+    private final long megabytesPerSecond;
+    private final TaskClass writes = new TaskClass();
+    private final TaskClass reads = new TaskClass();
+    private final TaskClass background = new TaskClass();
+    private final TaskClass destaging = new TaskClass();
     private LongList requestNanos = new LongArrayList();
     private long busyUntilNanos;
     private long busyNanos;
 
     HardDiskQueue(SimulatedLoop loop) {
+        this(loop, OPERATION_NANOS, MEGABYTES_PER_SECOND);
+    }
+
+    private HardDiskQueue(SimulatedLoop loop, long operationNanos, long megabytesPerSecond) {
         this.loop = loop;
+        this.operationNanos = operationNanos;
+        this.megabytesPerSecond = megabytesPerSecond;
+    }
+
+    /** Returns the same kind of queue with the timing of an SSD. */
+    static HardDiskQueue createSsdQueue(SimulatedLoop loop) {
+        return new HardDiskQueue(loop, SSD_OPERATION_NANOS, SSD_MEGABYTES_PER_SECOND);
     }
 
     /** Adds a request to the running task. */
     void addRequest(int operationCount, long byteCount) {
-        requestNanos.add(operationCount * OPERATION_NANOS + byteCount * 1000 / MEGABYTES_PER_SECOND);
+        requestNanos.add(operationCount * operationNanos + byteCount * 1000 / megabytesPerSecond);
     }
 
     long getBusyNanos() {
         return busyNanos;
     }
 
+    /** Returns the part of {@link #getBusyNanos} for which flushes, creations and fences waited. */
+    long getWriteNanos() {
+        return writes.classNanos;
+    }
+
+    long getDestagingNanos() {
+        return destaging.classNanos;
+    }
+
+    /** Returns {@code disk} with executors that start each task at once, as those of {@code journal.directory} do. */
+    AttachedDisk attachUnscheduledDisk(Disk disk) {
+        return new AttachedDisk(disk, task -> writes.submitTask(task, writes::startTask));
+    }
+
     /** Returns {@code disk} with the executors of a {@link DiskScheduler}, whose tasks use this queue. */
     AttachedDisk attachDisk(Disk disk) {
-        var writes = new TaskClass();
-        var reads = new TaskClass();
-        var background = new TaskClass();
-        var destaging = new TaskClass();
         var device = new AttachedDisk(
                 disk, writes::startTask, reads::startTask, background::startTask, destaging::startTask, () -> () -> {});
         AttachedDisk scheduled = new DiskScheduler(device, loop::getNanoTime).attachDisk(disk);
@@ -59,6 +91,7 @@ final class HardDiskQueue {
      */
     private final class TaskClass {
         private final ArrayDeque<Runnable> waitingTasks = new ArrayDeque<>();
+        private long classNanos;
 
         void submitTask(Runnable task, Executor scheduler) {
             waitingTasks.add(task);
@@ -83,6 +116,7 @@ final class HardDiskQueue {
                 return;
             }
             busyNanos += requests.getLong(index);
+            classNanos += requests.getLong(index);
             busyUntilNanos = Math.max(busyUntilNanos, loop.getNanoTime()) + requests.getLong(index);
             loop.schedule(busyUntilNanos - loop.getNanoTime(), () -> submitRequest(requests, index + 1, completion));
         }

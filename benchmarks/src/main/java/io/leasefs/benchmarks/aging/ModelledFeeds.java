@@ -1,5 +1,7 @@
 package io.leasefs.benchmarks.aging;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leasefs.benchmarks.measurement.WaitSummary;
 import io.leasefs.chunkserver.disk.DiskTasks;
 import io.leasefs.chunkserver.store.AppendListener;
@@ -11,6 +13,7 @@ import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.PacketHeader;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.wire.Progress;
+import io.leasefs.protocol.wire.StreamPace;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -53,6 +56,8 @@ final class ModelledFeeds {
     private final ObjLongConsumer<SealedReplica> sealListener;
     private final Histogram waitsMicros = new Histogram(3);
     private boolean computesChecksums;
+    private boolean statesPace;
+    private long lastStartNanos;
     private long lastFileId;
     private long acceptedBytes;
     private long refusedFlushCount;
@@ -67,19 +72,24 @@ final class ModelledFeeds {
     }
 
     void startFeeds() {
-        FLUSH_SIZES_BYTES.forEach(flushBytes -> new Feed(flushBytes, chunkBytes).start());
+        FLUSH_SIZES_BYTES.forEach(flushBytes -> new Feed(flushBytes, chunkBytes, allocateStartNanos()).start());
     }
 
     /** The first chunks have random lengths, so that seals occur at their steady rate from the start. */
     void startEqualFeeds(int feedCount, int flushBytes) {
         for (int index = 0; index < feedCount; index++) {
-            new Feed(flushBytes, loop.getRandom().nextLong(chunkBytes)).start();
+            new Feed(flushBytes, loop.getRandom().nextLong(chunkBytes), allocateStartNanos()).start();
         }
     }
 
     /** Makes the next packets valid, which costs a pass over their bytes. */
     void enableChecksums() {
         computesChecksums = true;
+    }
+
+    /** Makes the next replicas subject to admission. Otherwise every flush has priority, until the journal is full. */
+    void enablePace() {
+        statesPace = true;
     }
 
     long getAcceptedBytes() {
@@ -122,17 +132,26 @@ final class ModelledFeeds {
         return packets;
     }
 
+    /** Admission orders the feeds by their ages, which have whole milliseconds. */
+    private long allocateStartNanos() {
+        lastStartNanos = Math.max(loop.getNanoTime(), lastStartNanos + 1_000_000);
+        return lastStartNanos;
+    }
+
     private record PendingFlush(long dueNanos, long endOffset) {}
 
     /** The writer of one chunk. */
     private final class Feed implements AppendListener {
         private final int flushBytes;
         private final long limitBytes;
+        private final long startNanos;
         private final ArrayDeque<PendingFlush> pendingFlushes = new ArrayDeque<>();
         private @Nullable UnsealedReplica replica;
         private long endOffset;
+        private boolean isFull;
 
-        Feed(int flushBytes, long limitBytes) {
+        Feed(int flushBytes, long limitBytes, long startNanos) {
+            this.startNanos = startNanos;
             this.limitBytes = limitBytes;
             this.flushBytes = flushBytes;
         }
@@ -154,14 +173,28 @@ final class ModelledFeeds {
                 endOffset += flushBytes;
                 acceptedBytes += flushBytes;
                 pendingFlushes.add(new PendingFlush(loop.getNanoTime(), endOffset));
+                if (statesPace) {
+                    replica.getShare().updatePace(describePace(), loop.getNanoTime());
+                }
                 replica.appendPackets(packets, this);
                 if (endOffset + flushBytes / 2 > limitBytes) {
-                    sealReplica(replica);
-                    new Feed(flushBytes, chunkBytes).start();
+                    isFull = true;
+                    if (!statesPace) {
+                        sealReplica(replica);
+                    }
+                    new Feed(flushBytes, chunkBytes, startNanos).start();
                     return;
                 }
             }
             loop.schedule(FLUSH_INTERVAL_NANOS, this::sendFlush);
+        }
+
+        private StreamPace describePace() {
+            return StreamPace.newBuilder()
+                    .setKind(StreamPace.Kind.FEED)
+                    .setBytesPerSecond(flushBytes)
+                    .setAgeMillis(Math.max(0, loop.getNanoTime() - startNanos) / 1_000_000)
+                    .build();
         }
 
         private void sealReplica(UnsealedReplica unsealed) {
@@ -176,6 +209,10 @@ final class ModelledFeeds {
             while (!pendingFlushes.isEmpty() && pendingFlushes.element().endOffset() <= durable.getEndOffset()) {
                 waitsMicros.recordValue(
                         (loop.getNanoTime() - pendingFlushes.remove().dueNanos()) / 1000);
+            }
+            // A seal drops the queued packets of a stream with a pace.
+            if (statesPace && isFull && pendingFlushes.isEmpty()) {
+                sealReplica(requireNonNull(replica));
             }
         }
 

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import io.leasefs.chunkserver.store.journal.JournalSet;
 import io.leasefs.protocol.Packets;
 import io.leasefs.protocol.disk.DirectoryListing;
 import io.leasefs.protocol.disk.Disk;
@@ -236,7 +237,7 @@ final class SparseDisk implements Disk {
         Handle(String path, SparseFile file) {
             this.file = file;
             this.holdsPackets = path.startsWith("replicas/");
-            this.isJournal = path.startsWith("journal/");
+            this.isJournal = JournalSet.isJournalFile(path);
         }
 
         @Override
