@@ -41,6 +41,8 @@ final class DensityCommand extends ReportCommand {
 
     @Override
     Report runBenchmark() throws IOException {
-        return new DensityBenchmark(replicaCount, flushBytes, duration, !isJournalUncached, ssdJournalBytes, usesAdmission, seed).runBenchmark();
+        return new DensityBenchmark(
+                        replicaCount, flushBytes, duration, !isJournalUncached, ssdJournalBytes, usesAdmission, seed)
+                .runBenchmark();
     }
 }

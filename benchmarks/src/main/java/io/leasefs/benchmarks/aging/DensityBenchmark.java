@@ -18,13 +18,27 @@ import java.util.stream.Collectors;
  * @param ssdJournalBytes the size of a journal on a modelled SSD, or 0 if the disk has its own journal
  * @param usesAdmission whether the feeds state their pace, so that the store slows the newest before its journal fills
  */
-public record DensityBenchmark(int replicaCount, long flushBytes, Duration duration, boolean cachesJournal, long ssdJournalBytes, boolean usesAdmission, long seed) {
+public record DensityBenchmark(
+        int replicaCount,
+        long flushBytes,
+        Duration duration,
+        boolean cachesJournal,
+        long ssdJournalBytes,
+        boolean usesAdmission,
+        long seed) {
     private static final long CAPACITY_BYTES = 24_000_000_000_000L;
     private static final int CHUNK_BYTES = 64 << 20;
     private static final int PERIOD_COUNT = 6;
 
     /** The store is in a steady state if {@code journalFraction} and {@code backlogBytes} stop growing. */
-    public record Period(WaitSummary flushWaits, double busyFraction, double flushFraction, double destagingFraction, double journalFraction, long backlogBytes, long maxExcessBytesPerSecond) {
+    public record Period(
+            WaitSummary flushWaits,
+            double busyFraction,
+            double flushFraction,
+            double destagingFraction,
+            double journalFraction,
+            long backlogBytes,
+            long maxExcessBytesPerSecond) {
         String formatRow() {
             return String.format(
                     Locale.ROOT,
@@ -36,7 +50,8 @@ public record DensityBenchmark(int replicaCount, long flushBytes, Duration durat
                     100 * flushFraction,
                     100 * destagingFraction,
                     100 * journalFraction,
-                    backlogBytes / 1_000_000, maxExcessBytesPerSecond / 1e6);
+                    backlogBytes / 1_000_000,
+                    maxExcessBytesPerSecond / 1e6);
         }
     }
 
@@ -85,7 +100,8 @@ public record DensityBenchmark(int replicaCount, long flushBytes, Duration durat
             while (elapsedNanos < duration.toNanos() / PERIOD_COUNT && !status.isNearlyFull()) {
                 server.loop().runFor(Duration.ofSeconds(1));
                 status = server.store().describeJournal();
-                maxExcessBytesPerSecond = Math.max(maxExcessBytesPerSecond, status.feedLoad().getExcessBytesPerSecond());
+                maxExcessBytesPerSecond =
+                        Math.max(maxExcessBytesPerSecond, status.feedLoad().getExcessBytesPerSecond());
                 elapsedNanos = server.loop().getNanoTime() - startNanos;
             }
             periods.add(new Period(
@@ -94,7 +110,8 @@ public record DensityBenchmark(int replicaCount, long flushBytes, Duration durat
                     (double) (server.queue().getWriteNanos() - startWriteNanos) / elapsedNanos,
                     (double) (server.queue().getDestagingNanos() - startDestagingNanos) / elapsedNanos,
                     (double) status.usedBytes() / status.sizeBytes(),
-                    status.backlogBytes(), maxExcessBytesPerSecond));
+                    status.backlogBytes(),
+                    maxExcessBytesPerSecond));
         }
         long endSeconds = Duration.ofNanos(server.loop().getNanoTime()).toSeconds();
         return new DensityReport(

@@ -55,8 +55,7 @@ record ModelledServer(
         var queue = new HardDiskQueue(loop);
         disk.setQueue(queue);
         AttachedDisk attachedDisk = queue.attachDisk(disk);
-        var store =
-                new FileReplicaStore(loop, ALLOCATOR, attachedDisk, 8192, journalOptions, _ -> true);
+        var store = new FileReplicaStore(loop, ALLOCATOR, attachedDisk, 8192, journalOptions, _ -> true);
         return new ModelledServer(loop, queue, disk, attachedDisk, store);
     }
 

@@ -84,7 +84,11 @@ final class Block {
                 continue;
             }
             int skippedBytes = (int) (offset - Packets.getStartOffset(packets, index));
-            copyRange(packets, Packets.getPayloadIndex(packets, index) + skippedBytes, (int) (packetEndOffset - offset), target);
+            copyRange(
+                    packets,
+                    Packets.getPayloadIndex(packets, index) + skippedBytes,
+                    (int) (packetEndOffset - offset),
+                    target);
             offset = packetEndOffset;
         }
         return index;
