@@ -47,7 +47,7 @@ public final class FeedMembership {
     }
 
     /** Returns {@code path} with "*" in place of the first part that changes from one file of a feed to the next. */
-    static String deriveFeedName(String path) {
+    public static String deriveFeedName(String path) {
         return SEQUENCE_PART.matcher(path).replaceFirst("*");
     }
 

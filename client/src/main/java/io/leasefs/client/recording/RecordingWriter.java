@@ -6,6 +6,7 @@ import io.leasefs.client.LeaseFsOutputStream;
 import io.leasefs.client.UploadClient;
 import io.leasefs.media.BoundaryScanner;
 import io.leasefs.media.scan.ContainerFormat;
+import io.leasefs.media.time.SegmentClock;
 import io.leasefs.media.time.TimeMark;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -47,6 +48,7 @@ public final class RecordingWriter {
     /** The first mark of a new file, until that file has a second one. */
     private @Nullable TimeMark onlyMark;
 
+    private SegmentClock.@Nullable Upload segment;
     private boolean isUnmarked;
     private byte lastByte;
     private long receivedOffset;
@@ -69,6 +71,12 @@ public final class RecordingWriter {
         this.scanner = output.getPosition() > 0 ? BoundaryScanner.createForContinuation() : new BoundaryScanner();
         this.flushListener = flushListener;
         this.isUnmarked = output.getPosition() == 0;
+    }
+
+    /** Precedes the first write. If the stream is a finished MPEG-TS segment, it is dated after the previous one of {@code segmentClock}. */
+    public void continueSegments(SegmentClock segmentClock) {
+        segment = segmentClock.startUpload();
+        scanner.getTimer().setSegment(segment);
     }
 
     /** Appends the remaining bytes of {@code source}, and blocks while the client's buffer is full. An interrupt then aborts the stream. */
@@ -218,9 +226,10 @@ public final class RecordingWriter {
     /** A timeline takes a file of one run to start with a picture, so a file that starts between key frames gets two runs. */
     private void writeMark(TimeMark mark) {
         boolean endsFirstRun = onlyMark != null && !onlyMark.isKeyFrame();
+        TimeMark corrected = isUnmarked && segment != null ? segment.correctFirstMark(mark) : mark;
         onlyMark = isUnmarked ? mark : null;
         isUnmarked = false;
-        output.startPacket(CaptureTimes.convertMark(endsFirstRun ? mark.withDiscontinuity() : mark));
+        output.startPacket(CaptureTimes.convertMark(endsFirstRun ? mark.withDiscontinuity() : corrected));
     }
 
     private void writeBytes(long endOffset, ByteBuffer source) {

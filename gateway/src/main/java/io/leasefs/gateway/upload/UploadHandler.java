@@ -34,6 +34,7 @@ public final class UploadHandler {
     private final UploadWriter.FlushSchedule flushSchedule;
     private final RequestAdmission admission;
     private final RecentUploads recentUploads = new RecentUploads();
+    private final SegmentClocks segmentClocks = new SegmentClocks();
     private final ManifestOrder manifestOrder = new ManifestOrder();
 
     public UploadHandler(ScheduledExecutorService timer, Duration flushInterval, RequestAdmission admission) {
@@ -80,6 +81,7 @@ public final class UploadHandler {
             }
             UploadWriter writer =
                     shouldOverwrite ? replaceFile(exchange, client, request) : createWriter(exchange, client, request);
+            writer.continueSegments(segmentClocks, path);
             entry.startTimeout(exchange.getClocks().pauses());
             return copyBody(exchange, writer, _ -> {}, () -> {});
         }
@@ -145,7 +147,8 @@ public final class UploadHandler {
                         .createFile(request.setIsInNamedFeed(UploadFeed.findName(exchange) != null)
                                 .build()),
                 !request.getPublishOnClose(),
-                flushSchedule);
+                flushSchedule,
+                exchange.getClocks().wallClock());
     }
 
     private long copyBody(

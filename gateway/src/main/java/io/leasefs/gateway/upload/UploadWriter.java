@@ -8,6 +8,7 @@ import io.leasefs.http.HttpExchange;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
@@ -49,11 +50,29 @@ final class UploadWriter {
             LeaseFsOutputStream output,
             boolean isVisible,
             FlushSchedule schedule) {
+        this(client, path, feedName, output, isVisible, schedule, output.getClock());
+    }
+
+    UploadWriter(
+            LeaseFsClient client,
+            String path,
+            @Nullable String feedName,
+            LeaseFsOutputStream output,
+            boolean isVisible,
+            FlushSchedule schedule,
+            InstantSource clock) {
         this.feed = new UploadFeed(client, path, output.getFileId(), isVisible ? feedName : null);
         this.output = output;
         this.schedule = schedule;
-        this.recording = isVisible ? new RecordingWriter(output, this::watchFlush) : null;
+        this.recording = isVisible ? new RecordingWriter(output, this::watchFlush, clock) : null;
         this.receivedLength = output.getPosition();
+    }
+
+    /** See {@link RecordingWriter#continueSegments}. */
+    void continueSegments(SegmentClocks clocks, String path) {
+        if (recording != null) {
+            recording.continueSegments(clocks.getClock(path));
+        }
     }
 
     long getFileId() {

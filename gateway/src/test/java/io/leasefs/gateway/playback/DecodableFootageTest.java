@@ -201,7 +201,7 @@ class DecodableFootageTest extends FootageTestCase {
     }
 
     @Test
-    @ExpectedFailure("a gateway dates each frame by its arrival")
+    @ExpectedFailure("a segment whose timestamps do not continue the previous one is dated by its arrival")
     void showsNoGapBetweenSegmentsThatCameraUploadsWhenFinished() throws Exception {
         Source source = feed.encodeSource(Format.TS, 4, "");
         for (int index = 1; index <= 2; index++) {

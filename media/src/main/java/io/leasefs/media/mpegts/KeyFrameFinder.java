@@ -257,7 +257,8 @@ final class KeyFrameFinder {
                 startsAtTables ? stream.getUnitOffset() - tablesOffset : 0,
                 Math.max(0, Math.round(step / 90.0)),
                 false,
-                step < -MAX_REORDERING_TICKS || step > MAX_PAUSE_TICKS ? Continuity.JUMP : Continuity.CONTINUOUS));
+                step < -MAX_REORDERING_TICKS || step > MAX_PAUSE_TICKS ? Continuity.JUMP : Continuity.CONTINUOUS,
+                lastDecodingTime < 0 ? -1 : lastDecodingTime / 90));
         if (startsAtTables) {
             listener.markKeyFrame(0);
         }

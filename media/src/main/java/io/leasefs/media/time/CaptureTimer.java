@@ -62,6 +62,7 @@ public final class CaptureTimer {
     /** Is set while the frames are those that have waited for the receiver. */
     private @Nullable Backlog backlog;
 
+    private SegmentClock.@Nullable Upload segment;
     private long stallOffset = Long.MAX_VALUE;
 
     /** The time of the first frame according to an earlier scan, or 0. */
@@ -112,6 +113,11 @@ public final class CaptureTimer {
         resumedMillis = timeMillis;
     }
 
+    /** The input may be the segment that follows another one. */
+    public void setSegment(SegmentClock.Upload upload) {
+        segment = upload;
+    }
+
     /** The first frame's mark will include the header at {@code offset}. */
     public void startContainer(long offset) {
         containerOffset = offset;
@@ -154,6 +160,7 @@ public final class CaptureTimer {
         }
         boolean isClockStep = arrivalMillis - lastArrivalMillis < -MAX_PAUSE_MILLIS;
         boolean isOtherStream = isInterrupted || isClockStep || frame.continuity() == Continuity.JUMP;
+        resumedMillis = segment == null ? resumedMillis : segment.findStartMillis(frame, arrivalMillis);
         updateBacklog(frame, arrivalMillis, isOtherStream);
         lastArrivalMillis = isClockStep ? arrivalMillis : Math.max(lastArrivalMillis, arrivalMillis);
         long endMillis =
@@ -190,6 +197,9 @@ public final class CaptureTimer {
                 new FrameTimes(frameOffset, frameStartMillis, frameEndMillis, arrivalMillis, frameDurationMillis));
         if (!isBreak) {
             updateBurst(frame, arrivalMillis);
+        }
+        if (segment != null) {
+            segment.addFrame(frame, frameEndMillis, arrivalMillis);
         }
         keyFragmentCount = hasKeyFrame ? keyFragmentCount : 0;
         isFragment = frame.isBuffered();
