@@ -108,11 +108,15 @@ final class WriteAdmission {
 
     /**
      * Returns the share of the headroom that the writer must leave. An input that may be a camera or a copy leaves up to half, in
-     * proportion to its rate, so the fastest is refused first and the slower feeds go on.
+     * proportion to its rate, so the fastest is refused first and the slower feeds go on. In a full cluster the allocation answers it, as
+     * it does any recording, which then waits while the trash frees space.
      */
-    private static double getExcludedShare(AllocatePipeline request) {
+    private double getExcludedShare(AllocatePipeline request) {
+        if (request.getIsBulk()) {
+            return 1;
+        }
         double rate = (double) Integer.toUnsignedLong(request.getUnnamedInputBytesPerSecond());
-        return request.getIsBulk() ? 1 : Math.min(1, rate / Protocols.MAX_FEED_BYTES_PER_SECOND) / 2;
+        return scope.directory().getPlacer().canPlacePipeline() ? Math.min(1, rate / Protocols.MAX_FEED_BYTES_PER_SECOND) / 2 : 0;
     }
 
     private boolean tryAdmitFirstSegment(AllocatePipeline request) {
