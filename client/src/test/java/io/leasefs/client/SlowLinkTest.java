@@ -47,7 +47,6 @@ class SlowLinkTest extends SimulatedClientFixture {
     }
 
     @Test
-    @ExpectedFailure("a server closes a connection whose queued responses take a slow link over 60 s")
     void parallelDownloadsComplete() throws IOException {
         assertDownloadsComplete(16, 2000 << 10);
     }

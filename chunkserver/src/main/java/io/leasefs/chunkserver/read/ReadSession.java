@@ -36,8 +36,11 @@ final class ReadSession implements ConnectionListener<ReadRequest> {
     private static final int MAX_RUNNING_COUNT = 32;
     private static final int MAX_QUEUED_COUNT = 256;
 
-    /** A reader that accepts no responses for this long is disconnected, which frees its send queue. */
+    /** While memory is short, a reader that accepts no whole response for this long is disconnected, which frees its send queue. */
     private static final Duration SEND_TIMEOUT = Duration.ofSeconds(60);
+
+    /** Otherwise it gets this many timeouts, because its connections may share a slow link. */
+    private static final int MAX_SEND_TIMEOUT_COUNT = 10;
 
     private final ReadService service;
     private final EventLoop loop;
@@ -49,6 +52,7 @@ final class ReadSession implements ConnectionListener<ReadRequest> {
     private int runningCount;
     private int chargedCount;
     private long releasedCount;
+    private int sendTimeoutCount;
     private boolean isPaused;
     private boolean isClosed;
 
@@ -101,7 +105,8 @@ final class ReadSession implements ConnectionListener<ReadRequest> {
 
     private void checkProgress(long oldReleasedCount) {
         sendTimer = null;
-        if (isSending() && releasedCount == oldReleasedCount) {
+        sendTimeoutCount = isSending() && releasedCount == oldReleasedCount ? sendTimeoutCount + 1 : 0;
+        if (sendTimeoutCount >= (budget.isHalfUsed() ? 1 : MAX_SEND_TIMEOUT_COUNT)) {
             close();
         } else {
             startReads();

@@ -1,5 +1,6 @@
 package io.leasefs.cli.file;
 
+import com.google.common.base.Ticker;
 import io.leasefs.protocol.error.ErrorMessages;
 import java.io.IOException;
 import java.util.concurrent.ExecutorService;
@@ -17,6 +18,7 @@ final class ParallelCopies implements AutoCloseable {
 
     private static final long LARGE_FILE_BYTES = 1 << 20;
 
+    private final CopyLimiter limiter = new CopyLimiter(Ticker.systemTicker());
     private final ExecutorService executor = Executors.newCachedThreadPool();
     private final Semaphore permits = new Semaphore(MAX_COPY_COUNT);
     private final Consumer<IOException> failureListener;
@@ -29,12 +31,14 @@ final class ParallelCopies implements AutoCloseable {
     void startCopy(String sourcePath, long lengthBytes, StreamCopier.CopyTask task) {
         int weight = lengthBytes < LARGE_FILE_BYTES ? 1 : LARGE_FILE_WEIGHT;
         permits.acquireUninterruptibly(weight);
+        limiter.acquireBytes(lengthBytes);
         executor.execute(() -> {
             try {
                 task.runCopy();
             } catch (IOException | RuntimeException error) {
                 reportFailure(sourcePath, error);
             } finally {
+                limiter.releaseBytes(lengthBytes);
                 permits.release(weight);
             }
         });

@@ -116,7 +116,9 @@ final class WriteAdmission {
             return 1;
         }
         double rate = (double) Integer.toUnsignedLong(request.getUnnamedInputBytesPerSecond());
-        return scope.directory().getPlacer().canPlacePipeline() ? Math.min(1, rate / Protocols.MAX_FEED_BYTES_PER_SECOND) / 2 : 0;
+        return scope.directory().getPlacer().canPlacePipeline()
+                ? Math.min(1, rate / Protocols.MAX_FEED_BYTES_PER_SECOND) / 2
+                : 0;
     }
 
     private boolean tryAdmitFirstSegment(AllocatePipeline request) {
