@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -51,6 +52,7 @@ final class FeedSpool {
     private static final Duration DRAIN_STALL_TIMEOUT = Duration.ofMinutes(1);
 
     private static final Duration BACKLOG_QUERY_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration LEADER_POLL_INTERVAL = Duration.ofMillis(250);
     private static final int MAX_STAGGER_SECONDS = 60;
 
     private static final InputSource NO_INPUT = new InputSource() {
@@ -66,7 +68,14 @@ final class FeedSpool {
     private final IngestContext context;
     private final String name;
     private final EventLoop loop;
+    private final BooleanSupplier isLeaderSilent;
+    private final InputHistory history = new InputHistory();
     private @Nullable SpoolStorage storage;
+    private @Nullable FeedRecorder runningRecorder;
+
+    /** The input from this offset on has arrived after a pause or the removal of the feed. */
+    private OptionalLong stopOffset = OptionalLong.empty();
+
     private volatile String directory;
     private volatile long backlogBytes;
     private volatile long blockedBytes;
@@ -80,7 +89,8 @@ final class FeedSpool {
     private OptionalLong inputEndNanoTime = OptionalLong.empty();
 
     /** {@code directory} is empty for the spool of an earlier process. */
-    FeedSpool(IngestContext context, String name, String directory) {
+    FeedSpool(IngestContext context, String name, String directory, BooleanSupplier isLeaderSilent) {
+        this.isLeaderSilent = isLeaderSilent;
         this.directory = directory;
         this.context = context;
         this.name = name;
@@ -148,7 +158,20 @@ final class FeedSpool {
         return isRefused;
     }
 
+    /** Deletes the input that has arrived after {@code nanoTime}, unless the cluster has it. It must run on the loop. */
+    void discardInputAfter(long nanoTime) {
+        if (stopOffset.isEmpty()) {
+            stopOffset = history.findOffsetAfter(nanoTime);
+            if (stopOffset.isPresent() && runningRecorder != null) {
+                runningRecorder.abortRecording(new IOException("the feed has been paused or removed"));
+            }
+        }
+    }
+
     void recordStatus(RecorderStatus status) {
+        if (!isDraining) {
+            history.addSample(loop.getNanoTime(), status.endOffset(), status.endOffset() - status.backlogBytes());
+        }
         boolean isSlow = status.waitMillis() > SLOW_FLUSH.toMillis();
         backlogBytes = status.backlogBytes();
         waitMillis = isRefused ? 0 : status.waitMillis();
@@ -187,6 +210,14 @@ final class FeedSpool {
             if (!Spool.hasIndex(getStorage())) {
                 deleteSpool();
                 return;
+            }
+            if (isLeaderSilent.getAsBoolean()) {
+                // The upload must not overtake the response that tells of a stop.
+                loop.schedule(LEADER_POLL_INTERVAL.toNanos(), this::drainSpool);
+                return;
+            }
+            if (stopOffset.isPresent()) {
+                Spool.truncateInput(getStorage(), stopOffset.getAsLong());
             }
             IngestFeed description = IngestFeed.parseFrom(getStorage().readFile(DESCRIPTION_NAME));
             isDraining = true;
@@ -264,8 +295,14 @@ final class FeedSpool {
     }
 
     private void runRecorder(FeedRecorder recorder, Consumer<@Nullable Throwable> endListener) {
+        runningRecorder = recorder;
         recorder.startRecording(CompletableFuture.completedFuture(context.client()))
-                .whenCompleteAsync((_, error) -> endListener.accept(error), loop);
+                .whenCompleteAsync(
+                        (_, error) -> {
+                            runningRecorder = null;
+                            endListener.accept(error);
+                        },
+                        loop);
     }
 
     private FeedRecorder createRecorder(IngestFeed description, Role role, InputSource input, RecorderListener listener)

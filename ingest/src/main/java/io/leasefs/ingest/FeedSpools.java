@@ -3,6 +3,7 @@ package io.leasefs.ingest;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /** The spools of one ingest server. It bounds those of a feed by opening no more. Confined to the server's loop. */
@@ -12,9 +13,12 @@ final class FeedSpools {
 
     private final IngestContext context;
     private final RandomGenerator random;
+    private final BooleanSupplier isLeaderSilent;
     private final List<FeedSpool> spools = new ArrayList<>();
 
-    FeedSpools(IngestContext context, RandomGenerator random) {
+    /** The spools call {@code isLeaderSilent} on their own loops. */
+    FeedSpools(IngestContext context, RandomGenerator random, BooleanSupplier isLeaderSilent) {
+        this.isLeaderSilent = isLeaderSilent;
         this.context = context;
         this.random = random;
     }
@@ -37,6 +41,14 @@ final class FeedSpools {
 
     FeedSpool createSpool(String directory) {
         return addSpool(HexFormat.of().toHexDigits(random.nextLong()), directory);
+    }
+
+    void discardInputAfter(String directory, long nanoTime) {
+        for (FeedSpool spool : spools) {
+            if (spool.getDirectory().equals(directory) && !spool.isClosed()) {
+                spool.getLoop().execute(() -> spool.discardInputAfter(nanoTime));
+            }
+        }
     }
 
     void removeClosedSpools() {
@@ -68,7 +80,7 @@ final class FeedSpools {
     }
 
     private FeedSpool addSpool(String name, String directory) {
-        var spool = new FeedSpool(context, name, directory);
+        var spool = new FeedSpool(context, name, directory, isLeaderSilent);
         spools.add(spool);
         return spool;
     }

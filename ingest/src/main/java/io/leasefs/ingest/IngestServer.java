@@ -58,6 +58,9 @@ public final class IngestServer {
     /** The time in which the uploads find a leader that has returned. */
     private static final long UPLOAD_RECOVERY_NANOS = Duration.ofSeconds(3).toNanos();
 
+    /** The input of this time after a pause or a removal is still stored, because it can have been captured before that. */
+    private static final long STOP_MARGIN_NANOS = Duration.ofSeconds(3).toNanos();
+
     /** Below the limit of a request. */
     private static final int MAX_STATUS_BYTES = 56 << 10;
 
@@ -79,15 +82,20 @@ public final class IngestServer {
     private long lastResponseNanos;
     private long lastResponseNanoTime;
     private long lingerEndNanos;
+
+    /** When the server last knew of each stop of its feeds. */
+    private volatile long stopsKnownNanoTime;
+
     private long uploadRecoveryNanos;
     private String lastFailure = "";
 
     public IngestServer(EventLoop loop, IngestHost host, AsyncClient client, IngestSettings settings) {
         this.loop = loop;
         context = new IngestContext(host, client, settings);
-        spools = new FeedSpools(context, loop.getRandom());
+        spools = new FeedSpools(context, loop.getRandom(), this::isLeaderSilent);
         feeds = new FeedClient(client);
         lastResponseNanoTime = loop.getNanoTime();
+        stopsKnownNanoTime = lastResponseNanoTime;
         clock = new PauseTolerantClock(loop, TICK_NANOS);
     }
 
@@ -135,7 +143,7 @@ public final class IngestServer {
         boolean isHandoverOver =
                 leaderSilenceNanos > LEADER_TIMEOUT_NANOS || nowNanos - stopNanos > HANDOVER_TIMEOUT_NANOS;
         if (isHandoverOver) {
-            assignFeeds(List.of(), nowNanos);
+            assignFeeds(List.of(), Set.of(), nowNanos);
         }
         if ((spools.isEmpty() && (hasReportedStop || isHandoverOver))
                 || leaderSilenceNanos > LEADER_TIMEOUT_NANOS * 3 / 2
@@ -225,12 +233,16 @@ public final class IngestServer {
         lastResponseNanoTime = loop.getNanoTime();
         lastResponseNanos = nowNanos;
         lastFailure = "";
+        response.getStoppedMillisMap()
+                .forEach((directory, millis) -> spools.discardInputAfter(
+                        directory, lastResponseNanoTime - TimeUnit.MILLISECONDS.toNanos(millis) + STOP_MARGIN_NANOS));
+        stopsKnownNanoTime = lastResponseNanoTime;
         if (!response.getVersion().equals(version) && !(isStopping && nowNanos - stopNanos > HANDOVER_TIMEOUT_NANOS)) {
             if (response.getVersion().getTermNonce() != version.getTermNonce()) {
                 sentStatusesByDirectory.clear();
             }
             version = response.getVersion();
-            assignFeeds(response.getFeedsList(), nowNanos);
+            assignFeeds(response.getFeedsList(), response.getStoppedMillisMap().keySet(), nowNanos);
             var _ = advanceFeeds(nowNanos);
         }
         Set<String> uploadDirectories = Set.copyOf(response.getUploadDirectoriesList());
@@ -244,12 +256,18 @@ public final class IngestServer {
         });
     }
 
+    /** Any thread may call it. */
+    private boolean isLeaderSilent() {
+        return loop.getNanoTime() - stopsKnownNanoTime >= MIN_SILENCE_NANOS;
+    }
+
     private void handleFailure(Throwable error) {
         sentStatusesByDirectory.clear();
         if (Failures.unwrapError(error).getCode() == ErrorCode.ALREADY_EXISTS) {
             // Both servers of that name would pass the check of a claim, and fence each other in turn.
             version = AssignmentVersion.getDefaultInstance();
-            assignFeeds(List.of(), clock.getNanos());
+            stopsKnownNanoTime = loop.getNanoTime();
+            assignFeeds(List.of(), Set.of(), clock.getNanos());
         }
         String message = ErrorMessages.describeError(error);
         if (!message.equals(lastFailure)) {
@@ -258,7 +276,7 @@ public final class IngestServer {
         }
     }
 
-    private void assignFeeds(List<IngestFeed> assignedFeeds, long nowNanos) {
+    private void assignFeeds(List<IngestFeed> assignedFeeds, Set<String> stoppedDirectories, long nowNanos) {
         var removedDirectories = new LinkedHashSet<>(workersByDirectory.keySet());
         for (IngestFeed feed : assignedFeeds) {
             String directory = feed.getDefinition().getDirectory();
@@ -270,7 +288,7 @@ public final class IngestServer {
         for (String directory : removedDirectories) {
             LOG.info("{}: no longer received here", directory);
             FeedWorker worker = Objects.requireNonNull(workersByDirectory.remove(directory));
-            loop.schedule(Math.max(0, lingerEndNanos - nowNanos), worker::retireReceivers);
+            loop.schedule(stoppedDirectories.contains(directory) ? 0 : Math.max(0, lingerEndNanos - nowNanos), worker::retireReceivers);
             sentStatusesByDirectory.remove(directory);
         }
     }

@@ -175,6 +175,11 @@ public final class FeedRecorder {
         loop.submitTask(() -> isStopRequested = true);
     }
 
+    /** Ends the recording at once with {@code error}, and keeps the spool. Any thread may call it. */
+    public void abortRecording(IOException error) {
+        loop.submitTask(() -> endRecording(error));
+    }
+
     /** This method and the following three must run on the loop. */
     public void setAssignment(Assignment newAssignment) {
         if (!newAssignment.equals(assignment)) {

@@ -89,6 +89,7 @@ public final class IngestManager {
     private final ReceiverPlanner planner = new ReceiverPlanner(membersByName);
     private final IngestDiagnosis diagnosis;
     private final LostFeedDetector lostFeeds;
+    private final FeedStops stops;
     private final LinkedHashSet<String> changedDirectories = new LinkedHashSet<>();
     private final Set<String> proposedDirectories = new HashSet<>();
 
@@ -120,6 +121,7 @@ public final class IngestManager {
         this.state = state;
         this.table = state.getIngestTable();
         lostFeeds = new LostFeedDetector(leader, state);
+        stops = new FeedStops(leader, state);
         diagnosis = new IngestDiagnosis(loop, leader, table, membersByName);
     }
 
@@ -189,6 +191,9 @@ public final class IngestManager {
         }
         boolean hasCurrentFeeds = heartbeat.getVersion().getTermNonce() == termNonce
                 && heartbeat.getVersion().getChangeCount() == member.changeCount;
+        if (hasCurrentFeeds) {
+            stops.recordAcknowledgement(member.name);
+        }
         for (ReceiverStatus status : heartbeat.getStatusesList()) {
             if (member.getStatuses().containsKey(status.getDirectory())) {
                 // The video may be that of a source which the feed no longer has.
@@ -224,6 +229,7 @@ public final class IngestManager {
         member.pendingKeyFramesByDirectory.clear();
         if (!response.getVersion().equals(heartbeat.getVersion())) {
             member.getStatuses().keySet().forEach(directory -> response.addFeeds(getFeed(directory)));
+            response.putAllStoppedMillis(stops.listStops(member.name));
         }
         return response.build();
     }
@@ -234,6 +240,7 @@ public final class IngestManager {
         boolean wasInterrupted = loop.getNanoTime() - lastTickNanoTime > MAX_TICK_INTERVAL_NANOS;
         lastTickNanoTime = loop.getNanoTime();
         membersByName.values().forEach(member -> checkDeadline(member, nowNanos, wasInterrupted));
+        stops.fenceDueFeeds(nowNanos);
         if (nowNanos >= nextBalancePeriodNanos) {
             nextBalancePeriodNanos = nowNanos + BALANCE_PERIOD_NANOS;
             mayRebalance = true;
@@ -469,6 +476,7 @@ public final class IngestManager {
     }
 
     private void applyChange(String directory, @Nullable IngestFeed before, @Nullable IngestFeed after) {
+        stops.recordChange(directory, before, after);
         List<String> names = after == null ? List.of() : after.getAssignment().getReceiversList();
         for (IngestMember member : before == null ? List.<IngestMember>of() : planner.listReceivers(before)) {
             member.changeCount = ++changeCount;

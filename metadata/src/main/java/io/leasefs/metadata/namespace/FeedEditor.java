@@ -264,6 +264,14 @@ final class FeedEditor implements StateListener {
         return feed.clearHasSourceEnded();
     }
 
+    void revokeLeases(String name) {
+        for (long fileId : feeds.getFeed(name).getOpenFileIdsList()) {
+            if (namespace.findFile(fileId) != null) {
+                fileEditor.revokeLease(fileId);
+            }
+        }
+    }
+
     /** Leaves alone the files that have been moved to where the session's token cannot reach them. */
     private void fenceFiles(String name, long sessionId) throws LeaseFsException {
         // The root token has no entry.

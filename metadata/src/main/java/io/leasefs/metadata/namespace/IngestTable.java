@@ -65,6 +65,11 @@ public final class IngestTable {
         return feedsByDirectory.get(directory);
     }
 
+    boolean isActive(String directory) {
+        IngestFeed feed = findFeed(directory);
+        return feed != null && !feed.getDefinition().getIsPaused();
+    }
+
     /** Returns all feeds in the order of their directories. */
     public Collection<IngestFeed> getFeeds() {
         return Collections.unmodifiableCollection(feedsByDirectory.values());

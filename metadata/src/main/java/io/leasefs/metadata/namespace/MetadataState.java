@@ -430,6 +430,11 @@ public final class MetadataState {
             case EXPIRE_UPLOADS_BEFORE_CLOCK_MILLIS ->
                 namespace.getMultipartUploads().expireUploads(edit.getExpireUploadsBeforeClockMillis());
             case ASSIGN_FEED -> ingestTable.assignFeed(edit.getAssignFeed());
+            case FENCE_STOPPED_FEED -> {
+                if (!ingestTable.isActive(edit.getFenceStoppedFeed())) {
+                    feedEditor.revokeLeases(edit.getFenceStoppedFeed());
+                }
+            }
             case SKIP_CHUNKS -> fileEditor.skipChunks(edit.getSkipChunks());
             case OPERATION_NOT_SET ->
                 throw new IOException("log entry " + appliedIndex + " has an edit of an unknown type");

@@ -302,6 +302,11 @@ public final class Spool {
         return storage.listFiles().stream().anyMatch(IndexFiles::isIndexFile);
     }
 
+    /** Deletes the input from {@code endOffset} on, which must be an earlier end of the spool. The spool must not be open. */
+    public static void truncateInput(SpoolStorage storage, long endOffset) throws IOException {
+        SpoolLog.truncateFiles(storage, endOffset);
+    }
+
     /** The next input does not continue the stored input. */
     void addInputGap() {
         addGap(log.getEndOffset());

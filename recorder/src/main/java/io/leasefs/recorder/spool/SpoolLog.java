@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -47,13 +48,7 @@ final class SpoolLog {
      */
     SpoolLog(SpoolStorage storage, long firstOffset, long unverifiedEndOffset) throws IOException {
         this.storage = storage;
-        for (String name : storage.listFiles()) {
-            Matcher matcher = FILE_NAME.matcher(name);
-            if (matcher.matches()) {
-                filesByOffset.computeIfAbsent(
-                        Long.parseLong(matcher.group(1)), offset -> new DataFile(storage, offset));
-            }
-        }
+        filesByOffset.putAll(findFiles(storage));
         RangeSet<Long> intactRanges = TreeRangeSet.create();
         long storedEndOffset = firstOffset;
         endOffset = firstOffset;
@@ -77,6 +72,28 @@ final class SpoolLog {
 
     static boolean isLogFile(String name) {
         return FILE_NAME.matcher(name).matches();
+    }
+
+    /** It starts with the last file, so that a crash leaves no hole. */
+    static void truncateFiles(SpoolStorage storage, long endOffset) throws IOException {
+        for (DataFile file : findFiles(storage).descendingMap().values()) {
+            if (file.getStartOffset() >= endOffset) {
+                file.deleteFiles();
+            } else {
+                file.truncateAt(endOffset);
+            }
+        }
+    }
+
+    private static NavigableMap<Long, DataFile> findFiles(SpoolStorage storage) throws IOException {
+        var files = new TreeMap<Long, DataFile>();
+        for (String name : storage.listFiles()) {
+            Matcher matcher = FILE_NAME.matcher(name);
+            if (matcher.matches()) {
+                files.computeIfAbsent(Long.parseLong(matcher.group(1)), offset -> new DataFile(storage, offset));
+            }
+        }
+        return files;
     }
 
     long getEndOffset() {

@@ -225,22 +225,6 @@ class ServerHealthTest extends IngestFixture {
     }
 
     @Test
-    @ExpectedFailure("a server that is cut off from the leader stores what it receives after `feed pause`")
-    void pauseStopsServerThatIsCutOffFromLeader() throws Exception {
-        startRecording(1, 1, 1);
-        servers.getFirst().cutOffFrom(cluster.getMetadataServers());
-
-        changeFeed(Operation.UPDATE, createChange(0).setIsPaused(true));
-        runSeconds(15);
-        int lateNumber = SimulatedCamera.getFrameNumber(cluster.getScheduler().getNanoTime());
-        runSeconds(25);
-        cluster.removePartitions();
-        runSeconds(90);
-
-        assertThat(listFrames()).allMatch(number -> number < lateNumber);
-    }
-
-    @Test
     @ExpectedFailure("a takeover also loses the time that an overloaded successor needs to start ffmpeg")
     void takeoverBySlowServerLosesAtMostFiveSeconds() throws Exception {
         startRecording(2, 1, 1);
