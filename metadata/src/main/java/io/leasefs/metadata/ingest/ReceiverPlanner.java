@@ -335,7 +335,11 @@ final class ReceiverPlanner {
                     server.getStatus(directory).getBytesPerSecond() > 0 ? TRIAL_INPUT_TIMEOUT_NANOS : 0;
                 default -> 0;
             };
-            return hasPassed(server.getChangeNanos(directory) + timeoutNanos, nowNanos)
+            // A trial for a stall starts before its upload is requested.
+            long startNanos = hasFailure || timeoutNanos == 0
+                    ? server.getChangeNanos(directory)
+                    : Math.max(server.getChangeNanos(directory), writer.getChangeNanos(directory) + MIN_SLOW_WRITER_NANOS);
+            return hasPassed(startNanos + timeoutNanos, nowNanos)
                     ? receiverCount
                     : receiverCount + 1;
         }
