@@ -288,7 +288,9 @@ public final class IngestServer {
         for (String directory : removedDirectories) {
             LOG.info("{}: no longer received here", directory);
             FeedWorker worker = Objects.requireNonNull(workersByDirectory.remove(directory));
-            loop.schedule(stoppedDirectories.contains(directory) ? 0 : Math.max(0, lingerEndNanos - nowNanos), worker::retireReceivers);
+            loop.schedule(
+                    stoppedDirectories.contains(directory) ? 0 : Math.max(0, lingerEndNanos - nowNanos),
+                    worker::retireReceivers);
             sentStatusesByDirectory.remove(directory);
         }
     }

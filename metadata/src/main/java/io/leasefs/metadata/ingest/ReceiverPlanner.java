@@ -338,10 +338,9 @@ final class ReceiverPlanner {
             // A trial for a stall starts before its upload is requested.
             long startNanos = hasFailure || timeoutNanos == 0
                     ? server.getChangeNanos(directory)
-                    : Math.max(server.getChangeNanos(directory), writer.getChangeNanos(directory) + MIN_SLOW_WRITER_NANOS);
-            return hasPassed(startNanos + timeoutNanos, nowNanos)
-                    ? receiverCount
-                    : receiverCount + 1;
+                    : Math.max(
+                            server.getChangeNanos(directory), writer.getChangeNanos(directory) + MIN_SLOW_WRITER_NANOS);
+            return hasPassed(startNanos + timeoutNanos, nowNanos) ? receiverCount : receiverCount + 1;
         }
         // For a slow writer, a second receiver is the trial, and a server whose own uploads wait is none.
         Stream<IngestMember> candidates =
