@@ -13,7 +13,8 @@ enum Scenario {
     EXCESS_DAMAGE,
     DEGRADED_CLUSTER,
     ZONE_OUTAGE,
-    LEADER_OUTAGE;
+    LEADER_OUTAGE,
+    SLOW_HEARTBEAT;
 
     /** No server of another cluster may be running on {@code scheduler}. */
     void runScenario(Scheduler scheduler, RunStatistics statistics) {
@@ -29,6 +30,7 @@ enum Scenario {
                 case DEGRADED_CLUSTER -> DegradedClusterScenario.runScenario(scheduler);
                 case ZONE_OUTAGE -> ZoneOutageScenario.runScenario(scheduler);
                 case LEADER_OUTAGE -> LeaderOutageScenario.runScenario(scheduler);
+                case SLOW_HEARTBEAT -> SlowHeartbeatScenario.runScenario(scheduler);
             }
         } catch (LeaseFsException error) {
             throw new InvariantViolation(
