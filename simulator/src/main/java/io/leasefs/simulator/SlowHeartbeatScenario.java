@@ -9,8 +9,10 @@ import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.wire.ChunkServerStatus;
+import io.leasefs.protocol.wire.ReplicaState;
 import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.ReportMessage;
+import io.leasefs.protocol.wire.SealReplica;
 import io.leasefs.protocol.wire.StorageStatus;
 import io.leasefs.testkit.Envelope;
 import io.leasefs.testkit.Scheduler;
@@ -18,12 +20,10 @@ import io.leasefs.testkit.SimulatedHost;
 import io.leasefs.testkit.servers.ClusterOptions;
 import io.leasefs.testkit.servers.SimulatedChunkServer;
 import java.time.Duration;
-import java.util.HashSet;
-import java.util.Set;
-import io.leasefs.protocol.wire.SealReplica;
-import io.leasefs.protocol.wire.ReplicaState;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /**
@@ -74,7 +74,8 @@ final class SlowHeartbeatScenario {
             checkRead(path, bytes);
             runAndCheckStatus(random.nextInt(10));
         }
-        // An unused reserve takes the longest: a heartbeat each for its first report, its seal, its deletion and the last report.
+        // An unused reserve takes the longest: a heartbeat each for its first report, its seal, its deletion and the
+        // last report.
         runAndCheckStatus(60);
         long maxCount = (cluster.getScheduler().getNanoTime() - startNanos) / interval.toNanos() + 1;
         for (Multiset.Entry<List<SimulatedHost>> entry : messageCounts.entrySet()) {
@@ -128,7 +129,8 @@ final class SlowHeartbeatScenario {
     private void runAndCheckStatus(int stepCount) throws LeaseFsException {
         for (int step = 0; step < stepCount; step++) {
             cluster.runFor(Duration.ofMillis(250));
-            StorageStatus storage = cluster.waitForResult(client.getAsyncClient().getClusterStatus())
+            StorageStatus storage = cluster.waitForResult(
+                            client.getAsyncClient().getClusterStatus())
                     .getStorage();
             checkInvariant(
                     storage.getMissingChunkCount() + storage.getUnderReplicatedChunkCount() == 0

@@ -106,8 +106,10 @@ public final class PendingDeletes {
         command.setDiskFailureCount(diskFailureCount);
         Consumer<ReportCommand.Builder> appender = message -> message.addDeletes(command);
         // A delete of a live file's bytes relies on three other replicas that exist now, so it is sent at once.
-        boolean isEmpty = command.getReported().getState() == ReplicaState.STALE
-                && !new TrackedReplica(stream, command.getReported()).hasData();
+        // Only the delete of a creation attempt that was never logged names a pipeline.
+        boolean isEmpty = command.getPipelineId() != PipelineIds.ANY_REPLICA
+                || (command.getReported().getState() == ReplicaState.STALE
+                        && !new TrackedReplica(stream, command.getReported()).hasData());
         boolean isDeferred = isEmpty || scope.replicas().isFileDeleted(chunkId.fileId());
         if (isDeferred
                 ? scope.commands().addDeferredCommand(stream, appender)

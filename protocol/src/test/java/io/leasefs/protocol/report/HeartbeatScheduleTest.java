@@ -8,11 +8,11 @@ import io.leasefs.protocol.wire.LeaseId;
 import io.leasefs.protocol.wire.ReportCommand;
 import io.leasefs.protocol.wire.ServerHeartbeat;
 import io.leasefs.protocol.wire.ServerUsage;
-import java.util.HashMap;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.stream.IntStream;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class HeartbeatScheduleTest {
@@ -73,15 +73,20 @@ class HeartbeatScheduleTest {
             schedule.addTick(activity.build(), usage.build());
 
             remainingMillis -= TICK_MILLIS;
-            assertThat(schedule.isDue() || (remainingMillis > 0 && !hasNewStatus)).isTrue();
+            assertThat(schedule.isDue() || (remainingMillis > 0 && !hasNewStatus))
+                    .isTrue();
             if (schedule.isDue()) {
-                ServerHeartbeat heartbeat = schedule.createHeartbeat(usage.build()).build();
+                ServerHeartbeat heartbeat =
+                        schedule.createHeartbeat(usage.build()).build();
                 remainingMillis = heartbeat.getIntervalMillis();
                 assertThat(remainingMillis).isBetween(TICK_MILLIS, 3000);
-                assertThat(heartbeat.getActiveLeasesList().stream().collect(toMap(LeaseId::getFileId, LeaseId::getIsIdle)))
+                assertThat(heartbeat.getActiveLeasesList().stream()
+                                .collect(toMap(LeaseId::getFileId, LeaseId::getIsIdle)))
                         .isEqualTo(expectedIdleness);
                 CommittedFlushes flushes = heartbeat.getFlushes();
-                assertThat(IntStream.range(0, flushes.getFileIdsCount()).boxed().collect(toMap(flushes::getFileIds, flushes::getFlushPoints)))
+                assertThat(IntStream.range(0, flushes.getFileIdsCount())
+                                .boxed()
+                                .collect(toMap(flushes::getFileIds, flushes::getFlushPoints)))
                         .isEqualTo(expectedFlushPoints);
                 expectedIdleness.clear();
                 expectedFlushPoints.clear();
@@ -90,6 +95,8 @@ class HeartbeatScheduleTest {
     }
 
     private static ReportCommand createAnswer(int intervalMillis) {
-        return ReportCommand.newBuilder().setHeartbeatIntervalMillis(intervalMillis).build();
+        return ReportCommand.newBuilder()
+                .setHeartbeatIntervalMillis(intervalMillis)
+                .build();
     }
 }

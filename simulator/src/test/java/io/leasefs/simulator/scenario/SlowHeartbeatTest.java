@@ -152,7 +152,9 @@ class SlowHeartbeatTest extends ScenarioFixture {
         Recording recording = startRecording(1000);
         network.partitionHosts(
                 List.of(recording.getClient().getHost()),
-                cluster.getMetadataServers().stream().map(SimulatedNode::getHost).toList());
+                cluster.getMetadataServers().stream()
+                        .map(SimulatedNode::getHost)
+                        .toList());
         List<MetadataResponse> expiries = recordEdits(Edit::hasEndSessionId);
 
         // Most flushes fall into a tick without a heartbeat.
@@ -168,7 +170,8 @@ class SlowHeartbeatTest extends ScenarioFixture {
     @Test
     void steadyRecordingNeverStopsGrowing() throws IOException {
         Recording recording = startRecording(1000);
-        List<MetadataResponse> stops = recordEdits(edit -> edit.getRecordGrowth().getStoppedFileIdsCount() > 0);
+        List<MetadataResponse> stops =
+                recordEdits(edit -> edit.getRecordGrowth().getStoppedFileIdsCount() > 0);
 
         for (int second = 0; second < 30; second++) {
             recording.flushBytes(10);
