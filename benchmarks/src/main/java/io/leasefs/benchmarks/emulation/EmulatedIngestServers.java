@@ -1,5 +1,7 @@
 package io.leasefs.benchmarks.emulation;
 
+import io.leasefs.protocol.wire.MetadataRequest;
+import com.google.common.collect.Lists;
 import io.leasefs.client.ClientConfig;
 import io.leasefs.client.metadata.MetadataClient;
 import io.leasefs.client.runtime.ClientLoop;
@@ -15,6 +17,9 @@ import java.util.function.Consumer;
  */
 public final class EmulatedIngestServers implements AutoCloseable {
     private static final int MAX_THREAD_COUNT = 6;
+
+    /** The clients share a few threads, on which all TLS handshakes at once would time out. */
+    private static final int MAX_CONNECTING_COUNT = 200;
 
     private final MetadataClients clients;
     private final List<EmulatedIngestServer> servers = new ArrayList<>();
@@ -46,6 +51,12 @@ public final class EmulatedIngestServers implements AutoCloseable {
     }
 
     public void startFeeds() {
+        for (List<EmulatedIngestServer> group : Lists.partition(servers, MAX_CONNECTING_COUNT)) {
+            group.stream()
+                    .map(server -> server.client.callLeader(MetadataRequest.newBuilder().setStatPath("/")))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
         servers.forEach(server -> server.loop.execute(server::startFlushes));
         startEvent(servers, EmulatedFeed::startFeed);
     }

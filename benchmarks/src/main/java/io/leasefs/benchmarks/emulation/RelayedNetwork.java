@@ -1,5 +1,6 @@
 package io.leasefs.benchmarks.emulation;
 
+import java.util.concurrent.RejectedExecutionException;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -73,7 +74,9 @@ public final class RelayedNetwork implements Network, AutoCloseable {
                 }
             });
             throw new IOException("the process has exited");
-        } catch (IOException error) {
+        } catch (RejectedExecutionException _) {
+ // The clients are closed first.
+ } catch (IOException error) {
             if (!isClosed) {
                 System.err.println("The socket relay " + process.pid() + " has failed: " + error.getMessage());
             }
