@@ -1,11 +1,11 @@
 package io.leasefs.benchmarks.emulation;
 
-import io.leasefs.protocol.wire.MetadataRequest;
 import com.google.common.collect.Lists;
 import io.leasefs.client.ClientConfig;
 import io.leasefs.client.metadata.MetadataClient;
 import io.leasefs.client.runtime.ClientLoop;
 import io.leasefs.protocol.runtime.Network;
+import io.leasefs.protocol.wire.MetadataRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -53,7 +53,8 @@ public final class EmulatedIngestServers implements AutoCloseable {
     public void startFeeds() {
         for (List<EmulatedIngestServer> group : Lists.partition(servers, MAX_CONNECTING_COUNT)) {
             group.stream()
-                    .map(server -> server.client.callLeader(MetadataRequest.newBuilder().setStatPath("/")))
+                    .map(server -> server.client.callLeader(
+                            MetadataRequest.newBuilder().setStatPath("/")))
                     .toList()
                     .forEach(CompletableFuture::join);
         }

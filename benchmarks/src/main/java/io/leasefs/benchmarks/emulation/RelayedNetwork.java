@@ -1,6 +1,5 @@
 package io.leasefs.benchmarks.emulation;
 
-import java.util.concurrent.RejectedExecutionException;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -18,6 +17,7 @@ import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -75,8 +75,8 @@ public final class RelayedNetwork implements Network, AutoCloseable {
             });
             throw new IOException("the process has exited");
         } catch (RejectedExecutionException _) {
- // The clients are closed first.
- } catch (IOException error) {
+            // The clients are closed first.
+        } catch (IOException error) {
             if (!isClosed) {
                 System.err.println("The socket relay " + process.pid() + " has failed: " + error.getMessage());
             }
