@@ -2,6 +2,8 @@ package io.leasefs.client.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.leasefs.client.simulation.SimulatedClientFixture;
 import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.protocol.wire.MetadataRequest;
@@ -19,7 +21,7 @@ import java.util.function.IntConsumer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Feeds of different rates lose a failure domain, whose servers fail one by one, and get no new chunk. Rates are divided by 1,024. */
+/** Feeds of different rates lose a failure domain, whose servers fail one by one. Rates are divided by 1,024. */
 class DomainLossWriterTest {
     private static final int FEED_COUNT = 40;
     private static final int STEP_MILLIS = 1000 / FEED_COUNT;
@@ -27,6 +29,7 @@ class DomainLossWriterTest {
 
     private final List<AsyncWriter> writers = new ArrayList<>();
     private final List<CompletableFuture<Long>> flushes = new ArrayList<>();
+    private final Set<AsyncWriter> waitingWriters = new HashSet<>();
     private SimulatedCluster cluster;
 
     @ParameterizedTest(name = "{1} zones, {2} fails after {3} s, isPaused = {4}")
@@ -56,7 +59,7 @@ class DomainLossWriterTest {
                 .toList();
         assertThat(servers).isNotEmpty();
         Consumer<SimulatedNode> fault = isPaused ? SimulatedNode::pauseProcess : SimulatedNode::crashProcess;
-        cluster.getNetwork().dropMessages(Envelope.matchMessage(MetadataRequest.class, MetadataRequest::hasAllocate));
+        waitingWriters.clear();
 
         recordFeeds(8, step -> {
             if (step % 4 == 0 && step / 4 < servers.size()) {
@@ -65,11 +68,8 @@ class DomainLossWriterTest {
         });
         cluster.runFor(Duration.ofMillis(500));
 
-        assertThat(flushes.stream()
-                        .filter(flush -> !flush.isDone() || flush.isCompletedExceptionally())
-                        .count())
-                .as("stalled feeds")
-                .isZero();
+        assertThat(flushes).allSatisfy(flush -> assertThat(flush).isCompleted());
+        assertThat(waitingWriters.size()).as("feeds that have waited for a new chunk").isZero();
     }
 
     private void recordFeeds(int durationSeconds, IntConsumer stepListener) {
@@ -78,7 +78,12 @@ class DomainLossWriterTest {
             int index = step % FEED_COUNT;
             AsyncWriter writer = writers.get(index);
             SimulatedClientFixture.writeNext(writer, MEGABIT_RATES.get(index % MEGABIT_RATES.size()) * 125_000 / 1024);
-            flushes.set(index, writer.flush());
+            flushes.set(index, writer.flush().whenComplete((_, _) -> {
+                FlushTrace trace = writer.getLastFlushTrace().orElseThrow();
+                if (trace.getNanos(FlushPhase.LEADER) + trace.getNanos(FlushPhase.CREATION) > 0) {
+                    waitingWriters.add(writer);
+                }
+            }));
             cluster.runFor(Duration.ofMillis(STEP_MILLIS));
         }
     }
