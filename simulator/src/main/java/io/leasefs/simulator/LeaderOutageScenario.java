@@ -54,7 +54,13 @@ final class LeaderOutageScenario {
         int earlierFlushBytes = drawFlushBytes();
         boolean rollsOver = scheduler.drawChance(0.3);
         AsyncWriter outageWriter = rollsOver ? client.createFile(PATH + ".next").getAsyncWriter() : writer;
-        recordFeed(writer, earlierFlushBytes, scheduler.getRandom().nextInt(1, 15));
+        // A follower that starts before the first flush lists only the first chunk.
+        writer.write(ByteBuffer.wrap(cluster.generateBytes(1)));
+        cluster.runFor(HALF_SECOND);
+        recordFeed(
+                writer,
+                earlierFlushBytes,
+                scheduler.drawChance(0.4) ? 0 : scheduler.getRandom().nextInt(1, 15));
         if (rollsOver) {
             cluster.waitForResult(outageWriter.reserveChunks());
         }
@@ -63,7 +69,7 @@ final class LeaderOutageScenario {
         follower.waitForData(outageWriter.getPosition());
         cluster.runFor(HALF_SECOND);
         cluster.getNetwork().holdMessages(Envelope.matchMessage(MetadataRequest.class, MetadataRequest::hasListChunks));
-        recordFeed(writer, earlierFlushBytes, scheduler.getRandom().nextInt(12));
+        recordFeed(writer, earlierFlushBytes, scheduler.getRandom().nextInt(1, 20));
 
         cluster.getMetadataServers().forEach(SimulatedNode::pauseProcess);
         if (rollsOver) {

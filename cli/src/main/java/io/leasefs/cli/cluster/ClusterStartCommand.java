@@ -56,7 +56,7 @@ final class ClusterStartCommand extends ClusterCommand.DirectoryCommand {
             description = "The size of each chunk server's journals together.")
     Optional<Long> journalBytes = Optional.empty();
 
-    @Option(names = "--chunk-size", paramLabel = "SIZE", description = "The most bytes in a chunk (default: 64MiB).")
+    @Option(names = "--chunk-size", paramLabel = "SIZE", description = "The bytes in a full chunk (default: 64MiB).")
     Optional<Long> chunkSizeBytes = Optional.empty();
 
     @Option(

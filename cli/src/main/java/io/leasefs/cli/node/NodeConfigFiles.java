@@ -64,7 +64,7 @@ public final class NodeConfigFiles {
             Setting.createSize(
                     CHUNK_SIZE,
                     MetadataSettings.DEFAULT.chunkSizeBytes(),
-                    "the most bytes in a chunk, from `64KiB` to `1GiB`"),
+                    "the bytes in a full chunk, from `64KiB` to `1GiB`. A recording without a leader makes larger ones"),
             Setting.createDuration(
                     LEASE_TIMEOUT,
                     MetadataSettings.DEFAULT.leaseTimeout(),

@@ -2,19 +2,17 @@ package io.leasefs.client.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.leasefs.client.simulation.SimulatedClientFixture;
 import io.leasefs.client.simulation.SimulatedCluster;
-import io.leasefs.protocol.wire.MetadataRequest;
-import io.leasefs.testkit.Envelope;
 import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.servers.ClusterOptions;
 import io.leasefs.testkit.servers.SimulatedChunkServer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -69,7 +67,9 @@ class DomainLossWriterTest {
         cluster.runFor(Duration.ofMillis(500));
 
         assertThat(flushes).allSatisfy(flush -> assertThat(flush).isCompleted());
-        assertThat(waitingWriters.size()).as("feeds that have waited for a new chunk").isZero();
+        assertThat(waitingWriters.size())
+                .as("feeds that have waited for a new chunk")
+                .isZero();
     }
 
     private void recordFeeds(int durationSeconds, IntConsumer stepListener) {

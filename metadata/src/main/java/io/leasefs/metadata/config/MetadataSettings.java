@@ -8,7 +8,7 @@ import java.time.Duration;
 /**
  * Cluster policy. It takes effect while this server leads, so every metadata server should have the same values.
  *
- * @param chunkSizeBytes the most bytes that a writer puts in one chunk
+ * @param chunkSizeBytes the most bytes that a writer puts in one chunk while it can replace its reserves
  * @param leaseTimeout lease clock time after which a silent session's leases are recovered
  * @param deadServerTimeout lease clock time after which a silent chunk server is declared dead
  * @param partitionHoldTimeout replaces {@code deadServerTimeout} while many servers are silent at once
