@@ -3,6 +3,9 @@ package io.leasefs.benchmarks.feed;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.leasefs.benchmarks.fault.Fault;
 import io.leasefs.benchmarks.measurement.Measurement;
 import io.leasefs.benchmarks.measurement.ProcessMonitor;
@@ -54,7 +57,10 @@ public final class FeedBenchmark {
     private final WaitRecorder recorder;
     private final List<Feed> feeds = new ArrayList<>();
     private final List<StallMeter> stallMeters = new ArrayList<>();
-    private final List<String> errors = new ArrayList<>();
+
+    /** Each activity reports its own first errors, so that failed streams do not hide a failed read-back. */
+    private final ListMultimap<String, String> errorsByActivity = LinkedListMultimap.create();
+
     private final ExecutorService bulkExecutor = Executors.newFixedThreadPool(BULK_CONCURRENCY, THREAD_FACTORY);
     private final ExecutorService backgroundExecutor = Executors.newCachedThreadPool(THREAD_FACTORY);
 
@@ -127,7 +133,7 @@ public final class FeedBenchmark {
         }
         for (Future<?> preparation : preparations) {
             if (waitForResult("preparing the files", CALL_TIMEOUT, preparation).isEmpty()) {
-                throw new IOException(errors.getLast());
+                throw new IOException(Iterables.getLast(errorsByActivity.values()));
             }
         }
     }
@@ -211,7 +217,7 @@ public final class FeedBenchmark {
                 .map(feed -> CompletableFuture.supplyAsync(feed::stopRecording, feed.getLoop())
                         .join())
                 .toList();
-        results.stream().map(Feed.Result::failure).filter(Objects::nonNull).forEach(errors::add);
+        results.stream().map(Feed.Result::failure).filter(Objects::nonNull).forEach(errorsByActivity.get("recording")::add);
         return results;
     }
 
@@ -248,7 +254,7 @@ public final class FeedBenchmark {
                 .mapToLong(workload::getFlushSizeBytes)
                 .sum();
         return new FeedReport(
-                errors.isEmpty(),
+                errorsByActivity.isEmpty(),
                 feeds.size(),
                 workload.duration().toMillis() / 1e3,
                 bytesPerInterval * 1e9 / workload.flushInterval().toNanos(),
@@ -278,7 +284,7 @@ public final class FeedBenchmark {
                 chunkCount == 0 ? null : (double) chunkCount / feeds.size(),
                 servers,
                 client,
-                errors.stream().limit(MAX_REPORTED_ERROR_COUNT).toList());
+                errorsByActivity.asMap().values().stream().flatMap(errors -> errors.stream().limit(MAX_REPORTED_ERROR_COUNT)).toList());
     }
 
     /** Returns the result of {@code future}, or adds an error and returns empty. */
@@ -287,9 +293,9 @@ public final class FeedBenchmark {
         try {
             return Optional.ofNullable(future.get(timeout.toNanos(), NANOSECONDS));
         } catch (ExecutionException e) {
-            errors.add(activity + ": " + Throwables.getRootCause(e));
+            errorsByActivity.put(activity, activity + ": " + Throwables.getRootCause(e));
         } catch (TimeoutException _) {
-            errors.add(activity + ": timed out");
+            errorsByActivity.put(activity, activity + ": timed out");
         }
         return Optional.empty();
     }

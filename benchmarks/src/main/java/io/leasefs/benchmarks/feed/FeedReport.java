@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param generatorStallMillis the longest delay of a timer on the loops of the feeds
  * @param incompleteFlushCount flushes that failed or never completed; {@code flushWait} includes them
  * @param chunksPerFeed chunks issued per feed, reserved ones included, or null if the store does not report them
- * @param errors the first errors of the run
+ * @param errors the first errors of each activity of the run
  */
 public record FeedReport(
         boolean passed,

@@ -41,6 +41,7 @@ class FeedBenchmarkTest {
     private Duration flushInterval = Duration.ofMillis(20);
     private int writesPerFlush = 1;
     private int generatorCount = 1;
+    private int feedCount = 2;
 
     @Test
     void pacedWritesAddUpToEachFlushOfThisGeneratorsFeed() throws Exception {
@@ -127,6 +128,17 @@ class FeedBenchmarkTest {
     }
 
     @Test
+    void reportsTheReasonOfAFailedReadBackAfterManyFailedStreams() throws Exception {
+        feedCount = 12;
+        store.flushResult = _ -> CompletableFuture.failedFuture(new IOException("lease lost"));
+        store.contentFilter = content -> {
+            content[7] ^= 1;
+            return content;
+        };
+        assertThat(runBenchmark().errors()).anyMatch(error -> error.endsWith("wrong byte at offset 7"));
+    }
+
+    @Test
     void failsWhenAFaultCommandFails() throws Exception {
         faults = List.of(Fault.parseCommand("0s:broken:exit 3"));
         assertThat(runBenchmark().errors()).singleElement().asString().contains("status 3");
@@ -134,7 +146,7 @@ class FeedBenchmarkTest {
 
     private FeedReport runBenchmark() throws IOException, InterruptedException {
         Workload workload = new Workload(
-                2,
+                feedCount,
                 OptionalLong.of(100),
                 1,
                 flushInterval,
