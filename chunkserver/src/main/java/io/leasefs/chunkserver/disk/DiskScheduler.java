@@ -37,6 +37,9 @@ public final class DiskScheduler {
     /** Destaging is behind once it has had tasks without a pause for this long. It then yields neither to reads nor to flushes. */
     private static final long MAX_DESTAGE_BUSY_NANOS = Duration.ofMillis(400).toNanos();
 
+    /** A read of a hard disk may overrun the pause of destaging. A longer slice, as of a copy, shortens the next pauses. */
+    private static final long MAX_PAUSE_OVERRUN_NANOS = Duration.ofMillis(20).toNanos();
+
     /** On a hard disk with 3.6 feeds, a slice between any two writes raises the flushes' p99 by half. See journal/disk-scheduler.md. */
     private static final int MAX_CONSECUTIVE_WRITE_COUNT = 3;
 
@@ -56,7 +59,7 @@ public final class DiskScheduler {
     private final Queue<Runnable> backgroundTasks = new ArrayDeque<>();
     private final Queue<Runnable> destageTasks = new ArrayDeque<>();
 
-    /** The time that other slices may still take before the next one that destages. */
+    /** The time that other slices may still take before the next one that destages. Negative if they have taken more. */
     private long destagePauseNanos;
 
     private long destageBusyNanoTime;
@@ -186,6 +189,7 @@ public final class DiskScheduler {
     private synchronized void submitDestageTask(Runnable task) {
         if (pendingDestageCount++ == 0) {
             destageBusyNanoTime = clock.getAsLong();
+            destagePauseNanos = Math.max(0, destagePauseNanos);
         }
         destageTasks.add(task);
         lastWriteNanos = clock.getAsLong();
@@ -253,7 +257,12 @@ public final class DiskScheduler {
     }
 
     private synchronized void finishSlice(long durationNanos, boolean isDestage) {
-        destagePauseNanos = isDestage ? durationNanos / DESTAGE_TIME_RATIO : destagePauseNanos - durationNanos;
+        if (isDestage) {
+            destagePauseNanos = Math.min(0, destagePauseNanos) + durationNanos / DESTAGE_TIME_RATIO;
+        } else {
+            long overrunNanos = Math.clamp(durationNanos - destagePauseNanos, 0, Math.min(durationNanos, MAX_PAUSE_OVERRUN_NANOS));
+            destagePauseNanos -= durationNanos - overrunNanos;
+        }
         runningSliceCount--;
         turnNanos += durationNanos;
         pendingDestageCount -= isDestage ? 1 : 0;

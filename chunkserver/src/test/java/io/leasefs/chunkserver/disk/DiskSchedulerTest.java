@@ -182,6 +182,25 @@ final class DiskSchedulerTest {
         assertThat(startedTasks).hasSize(2);
     }
 
+    @Test
+    void destagingKeepsMostOfTheTimeBesideLongerSlices() {
+        for (int count = 0; count < 100; count++) {
+            disk.destageExecutor().execute(() -> runSlice("destage", 60));
+            disk.backgroundExecutor().execute(() -> runSlice("copy", 240));
+        }
+
+        while (finishedNames.size() < 100) {
+            finishFirstTask(0);
+        }
+
+        assertThat(finishedNames).filteredOn("copy"::equals).hasSizeBetween(5, 8);
+    }
+
+    private void runSlice(String name, long durationMillis) {
+        nowNanos += durationMillis * 1_000_000;
+        finishedNames.add(name);
+    }
+
     private void submitTasks(Executor executor, String name, int count) {
         for (int index = 0; index < count; index++) {
             executor.execute(() -> finishedNames.add(name));
