@@ -217,7 +217,10 @@ public final class FeedBenchmark {
                 .map(feed -> CompletableFuture.supplyAsync(feed::stopRecording, feed.getLoop())
                         .join())
                 .toList();
-        results.stream().map(Feed.Result::failure).filter(Objects::nonNull).forEach(errorsByActivity.get("recording")::add);
+        results.stream()
+                .map(Feed.Result::failure)
+                .filter(Objects::nonNull)
+                .forEach(errorsByActivity.get("recording")::add);
         return results;
     }
 
@@ -284,7 +287,9 @@ public final class FeedBenchmark {
                 chunkCount == 0 ? null : (double) chunkCount / feeds.size(),
                 servers,
                 client,
-                errorsByActivity.asMap().values().stream().flatMap(errors -> errors.stream().limit(MAX_REPORTED_ERROR_COUNT)).toList());
+                errorsByActivity.asMap().values().stream()
+                        .flatMap(errors -> errors.stream().limit(MAX_REPORTED_ERROR_COUNT))
+                        .toList());
     }
 
     /** Returns the result of {@code future}, or adds an error and returns empty. */

@@ -2,7 +2,6 @@ package io.leasefs.benchmarks.aging;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leasefs.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -31,7 +30,6 @@ class ManyOpenReplicasTest {
     }
 
     @Test
-    @ExpectedFailure("the syncs of 1,000 replicas free the journal more slowly than their feeds fill it")
     void journalDoesNotFill() throws IOException {
         assertThat(new DensityBenchmark(1000, 24 << 10, Duration.ofMinutes(15), true, 1)
                         .runBenchmark()

@@ -260,7 +260,8 @@ public final class DiskScheduler {
         if (isDestage) {
             destagePauseNanos = Math.min(0, destagePauseNanos) + durationNanos / DESTAGE_TIME_RATIO;
         } else {
-            long overrunNanos = Math.clamp(durationNanos - destagePauseNanos, 0, Math.min(durationNanos, MAX_PAUSE_OVERRUN_NANOS));
+            long overrunNanos =
+                    Math.clamp(durationNanos - destagePauseNanos, 0, Math.min(durationNanos, MAX_PAUSE_OVERRUN_NANOS));
             destagePauseNanos -= durationNanos - overrunNanos;
         }
         runningSliceCount--;

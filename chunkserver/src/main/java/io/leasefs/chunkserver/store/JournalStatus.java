@@ -35,7 +35,11 @@ public record JournalStatus(
 
     /** Destaging keeps a journal about half full while it keeps up. */
     public static boolean isNearlyFull(long usedBytes, long sizeBytes) {
-        return usedBytes > sizeBytes / 8 * 7;
+        return usedBytes > computeNearlyFullBytes(sizeBytes);
+    }
+
+    public static long computeNearlyFullBytes(long sizeBytes) {
+        return sizeBytes / 8 * 7;
     }
 
     public boolean isNearlyFull() {

@@ -29,6 +29,7 @@ public final class StreamShare {
     private long refillNanos;
     private boolean isExempt = true;
     private boolean isAdmitted = true;
+    private boolean wasAdmitted;
     private boolean isQueued;
     private @Nullable Long dequeueNanoTime;
 
@@ -48,12 +49,18 @@ public final class StreamShare {
 
     /** Follows the end of the stream. A feed has then moved to another chunk, which may be on the same disk. */
     public void revokeRate() {
+        wasAdmitted = isAdmitted();
         kind = StreamPace.Kind.BULK;
         bytesPerSecond = 0;
     }
 
     public boolean isFeed() {
         return kind == StreamPace.Kind.FEED;
+    }
+
+    /** Returns whether the stream gets only what the admitted feeds leave, or did so at its end. */
+    public boolean yieldsToFeeds() {
+        return !isExempt && !isAdmitted() && !wasAdmitted;
     }
 
     public boolean isBulk() {

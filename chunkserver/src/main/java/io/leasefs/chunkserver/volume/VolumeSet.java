@@ -325,7 +325,11 @@ public final class VolumeSet {
                 .setExcessBytesPerSecond(
                         load.getExcessBytesPerSecond() + status.feedLoad().getExcessBytesPerSecond())
                 .setOverloadedDiskCount(
-                        load.getOverloadedDiskCount() + status.feedLoad().getOverloadedDiskCount());
+                        load.getOverloadedDiskCount() + status.feedLoad().getOverloadedDiskCount())
+                .setHasSmallJournal(
+                        load.getHasSmallJournal() || status.feedLoad().getHasSmallJournal())
+                .setIsDestagingBehind(
+                        load.getIsDestagingBehind() || status.feedLoad().getIsDestagingBehind());
         if (status.isDegraded()) {
             journal.addFailedDisks(volume.getName());
         }

@@ -23,6 +23,9 @@ final class CopyPlanner {
     /** After this time an unsealed replica on a responsive server no longer counts as about to be current. */
     private static final long SEAL_TIMEOUT_NANOS = 10_000_000_000L;
 
+    /** The same while the server's seals wait for their turn. The replica is durable, and a copy would add to the disks' work. */
+    private static final long QUEUED_SEAL_TIMEOUT_NANOS = 600_000_000_000L;
+
     private final LeaderScope scope;
     private final BooleanSupplier isViewComplete;
     private final RepairQueue queue;
@@ -74,6 +77,7 @@ final class CopyPlanner {
             } else if (entry == null
                     || nowNanos - entry.queuedNanos < sealTimeoutNanos
                     || !holder.isResponsive()
+                    || isSealQueued(holder, nowNanos - entry.queuedNanos)
                     || !retention.maySeal(chunk, replica)) {
                 holders.add(holder);
             }
@@ -105,6 +109,11 @@ final class CopyPlanner {
                     level <= 1 ? CopyPriority.URGENT : isDrainOnly ? CopyPriority.BACKGROUND : CopyPriority.REPAIR;
             startCopy(priority, chunkId, chunk, holders, entry.copyAttempts);
         }
+    }
+
+    private static boolean isSealQueued(ReportStream holder, long waitNanos) {
+        return waitNanos < QUEUED_SEAL_TIMEOUT_NANOS
+                && holder.getServer().getUsage().getFeedLoad().getIsDestagingBehind();
     }
 
     /**

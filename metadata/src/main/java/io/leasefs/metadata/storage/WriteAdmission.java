@@ -89,6 +89,8 @@ final class WriteAdmission {
             List<String> names = overloadedServers.stream()
                     .map(server -> server.getHello().getName())
                     .toList();
+            boolean hasSmallJournal = overloadedServers.stream()
+                    .anyMatch(server -> server.getUsage().getFeedLoad().getHasSmallJournal());
             status.addAlerts(createAlert(
                     isOverloaded() ? AlertKind.CLUSTER_OVERLOADED : AlertKind.SERVER_OVERLOADED,
                     "The newest feeds fall behind on %s: %s.%s"
@@ -96,7 +98,9 @@ final class WriteAdmission {
                                     joinNames(names),
                                     describeLoad(),
                                     isOverloaded() ? " New writers are refused, unless they are named feeds." : ""),
-                    "Stop the newest feeds, add disks, or put the journals on SSDs."));
+                    hasSmallJournal
+                            ? "The journals limit the disks. Raise journal.size, stop the newest feeds, or add disks."
+                            : "Stop the newest feeds, add disks, or put the journals on SSDs."));
         }
     }
 

@@ -6,7 +6,6 @@ import io.leasefs.chunkserver.ChunkServerSettings;
 import io.leasefs.client.simulation.SimulatedClient;
 import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.metadata.config.MetadataSettings;
-import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.servers.ClusterOptions;
 import io.leasefs.testkit.servers.SimulatedChunkServer;
 import java.io.IOException;
@@ -56,7 +55,6 @@ class SustainedOverloadTest {
     }
 
     @Test
-    @ExpectedFailure("admission lets new feeds fill the journal, which stalls the running ones")
     void runningFeedsKeepTheirFlushWaitAtThreeTimesTheCapacity() {
         startFeeds(3 * DISK_BYTES_PER_SECOND / FEED_BYTES_PER_SECOND - RUNNING_FEED_COUNT);
 

@@ -70,6 +70,19 @@ final class Backlog implements Journal.Client {
     }
 
     @Override
+    public Journal.Retention describeRetention() {
+        long unwrittenBytes = getUnwrittenBytes();
+        return new Journal.Retention(
+                getRetainedAddress(),
+                !replica.mayRepeatHeader(),
+                unwrittenBytes,
+                unwrittenBytes - unwrittenBytes % Destager.getStepBytes(journal),
+                replica.getShare().isAdmitted() ? replica.getShare().getBytesPerSecond() : 0,
+                replica.getShare().yieldsToFeeds(),
+                !replica.acceptsAppends() && !replica.isIdle());
+    }
+
+    @Override
     public void onJournalFailure(IOException cause) {
         replica.failReplica(cause);
     }
@@ -91,7 +104,9 @@ final class Backlog implements Journal.Client {
     }
 
     CompletableFuture<Void> appendPackets(long position, int lengthBytes, List<ByteBuffer> packets, boolean isUrgent) {
-        return journal.appendPackets(replica.serialNumber, position, lengthBytes, packets, replica.getShare(), isUrgent)
+        boolean addsSync = tail.findFirstExtent() == null;
+        return journal.appendPackets(
+                        replica.serialNumber, position, lengthBytes, packets, replica.getShare(), isUrgent, addsSync)
                 .thenAccept(extent -> {
                     recordRetention();
                     tail.addExtent(extent);
@@ -115,22 +130,17 @@ final class Backlog implements Journal.Client {
             endPosition = Math.min(endPosition, startPosition + Destager.getStepBytes(journal));
         }
         long blockEndPosition = endPosition / Disk.BLOCK_BYTES * Disk.BLOCK_BYTES;
-        return copyExtents(extents, blockEndPosition > startPosition ? blockEndPosition : endPosition, () -> {});
+        return copyExtents(extents, blockEndPosition > startPosition ? blockEndPosition : endPosition, () -> {}, false);
     }
 
     /** Writes all bytes below {@code endPosition}, and runs {@code lastAction} in the task of the last write. A sync must follow. */
     CompletableFuture<Void> writeSteps(long endPosition, DiskTasks.Action lastAction) {
-        List<JournalExtent> extents = writtenPosition < endPosition ? listStepExtents() : List.of();
-        long stepEndPosition =
-                extents.isEmpty() ? writtenPosition : extents.getLast().getEndPosition();
-        return extents.isEmpty() || stepEndPosition >= endPosition
-                ? copyExtents(extents, stepEndPosition, lastAction)
-                : writeStep().thenCompose(_ -> writeSteps(endPosition, lastAction));
+        return writeSteps(endPosition, lastAction, false);
     }
 
-    /** Follows a sync of the file. The directory's sync is shared, and costs little more. */
-    void releaseQuota() {
-        journal.releaseQuota(replica.getShare(), getUnwrittenBytes(), true);
+    /** Writes all bytes below {@code endPosition}, and syncs the file. */
+    CompletableFuture<Void> syncSteps(long endPosition) {
+        return writeSteps(endPosition, replica.file::syncFile, true);
     }
 
     /** Follows a failed sync of the file, which may have dropped the unsynced steps. */
@@ -162,7 +172,6 @@ final class Backlog implements Journal.Client {
     CompletableFuture<Void> detachBacklog() {
         tail.removeExtents(Long.MAX_VALUE);
         cache.removeExtents(Long.MAX_VALUE);
-        releaseQuota();
         store.destager.removeBacklog(this);
         journal.removeClient(this);
         return store.recordRelease(journal.appendRelease(replica.serialNumber));
@@ -174,20 +183,29 @@ final class Backlog implements Journal.Client {
         }
     }
 
+    private CompletableFuture<Void> writeSteps(long endPosition, DiskTasks.Action lastAction, boolean isSync) {
+        List<JournalExtent> extents = writtenPosition < endPosition ? listStepExtents() : List.of();
+        long stepEndPosition =
+                extents.isEmpty() ? writtenPosition : extents.getLast().getEndPosition();
+        return extents.isEmpty() || stepEndPosition >= endPosition
+                ? copyExtents(extents, stepEndPosition, lastAction, isSync)
+                : writeStep().thenCompose(_ -> writeSteps(endPosition, lastAction, isSync));
+    }
+
     private List<JournalExtent> listStepExtents() {
         return tail.listGaplessExtents(writtenPosition, Destager.getStepBytes(journal));
     }
 
     /** A hung journal device must not hold a slot of the data disk's scheduler, so its reads are a task of their own. */
     private CompletableFuture<Void> copyExtents(
-            List<JournalExtent> extents, long endPosition, DiskTasks.Action lastAction) {
+            List<JournalExtent> extents, long endPosition, DiskTasks.Action lastAction, boolean isSync) {
         long startPosition = extents.isEmpty()
                 ? endPosition
                 : Math.max(writtenPosition, extents.getFirst().position());
         int weight = Destager.computeWeight(journal, endPosition - startPosition);
         Executor executor = store.attachedDisk.destageExecutor();
         replica.announceCreation();
-        return store.destager.bufferPermits.runOperation(weight, () -> {
+        return store.destager.bufferPermits.runOperation(weight, getRetainedAddress(), () -> {
             var step = new Step(extents, mayDiscardUnreadableBlocks());
             CompletableFuture<Void> read = journal.isExternal() && !extents.isEmpty()
                     ? DiskTasks.submitAction(journal.getReadExecutor(), store.loop, step::readExtents)
@@ -203,11 +221,12 @@ final class Backlog implements Journal.Client {
                     }))
                     .whenComplete((_, error) -> {
                         if (error == null) {
-                            journal.recordDestagingStep(
+                            journal.recordDestagingStep(new Journal.DestagingStep(
                                     endPosition - startPosition,
                                     Destager.getStepBytes(journal) / 2,
                                     replica.getShare().isFeed(),
-                                    step.submitNanos);
+                                    isSync,
+                                    step.submitNanos));
                         }
                         finishStep(step, endPosition, error);
                     });
@@ -219,7 +238,9 @@ final class Backlog implements Journal.Client {
             step.releaseBuffers();
             writtenPosition = endPosition;
             cache.removeExtents(endPosition);
-            journal.releaseQuota(replica.getShare(), getUnwrittenBytes(), false);
+            if (journal.isShortOfSpace()) {
+                store.directorySyncer.omitNextDelay();
+            }
         } else {
             TaskAbortedException.runAfterTask(DiskTasks.unwrapIoException(error), step::releaseBuffers);
             discardWrittenSteps();

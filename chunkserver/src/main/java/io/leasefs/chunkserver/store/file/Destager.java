@@ -23,9 +23,10 @@ import org.slf4j.LoggerFactory;
  *
  * <ol>
  *   <li>A replica is synced when it retains a record in the older half of its journal, or the journal has failed. A journal on
- *       the same disk retains less while it has few replicas, because a start reads all of that. So is one that has long held a part of
- *       the quota of bulk writes, while that is scarce.
- *   <li>A replica with a whole step of unwritten bytes gets one write, which costs one seek and no sync.
+ *       the same disk retains less while it has few replicas, because a start reads all of that. It is synced earlier if the feeds
+ *       would otherwise reach its records first.
+ *   <li>A replica with a whole step of unwritten bytes gets one write, which costs one seek and no sync. Less
+ *       suffices while writes other than those of feeds would wait for it.
  *   <li>A replica is synced after {@link #MAX_AGE}, as far as a tenth of the disk's time suffices. That bounds what a start replays,
  *       and what a lost journal costs.
  * </ol>
@@ -38,6 +39,11 @@ final class Destager {
 
     /** A flush on the same disk may wait for such a write, which takes 20 ms. */
     private static final int LOCAL_STEP_BYTES = 2 << 20;
+
+    /** On a degraded disk, a longer step would delay the trim of the journal, and make the disk count as hung. */
+    private static final double MAX_STEP_SECONDS = 0.25;
+
+    private static final int MIN_LIMITED_STEP_BYTES = 128 << 10;
 
     /** Per replica with packets in a journal on the same disk. Its syncs then take an eighth of the time of its steps. */
     private static final long LOCAL_RETAINED_BYTES = 16 << 20;
@@ -55,8 +61,6 @@ final class Destager {
 
     private static final int MAX_RUNNING_STEP_COUNT = 3;
     private static final Duration MAX_AGE = Duration.ofMinutes(2);
-    private static final Duration MAX_QUOTA_AGE = Duration.ofSeconds(1);
-    private static final Duration MAX_SEAL_DELAY = Duration.ofSeconds(5);
     private static final int AGE_PAUSE_FACTOR = 9;
     private static final Duration MAX_AGE_PAUSE = Duration.ofSeconds(5);
     private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(250);
@@ -64,8 +68,12 @@ final class Destager {
 
     private record Retry(long nanoTime, long delayNanos) {}
 
-    /** Bounds the memory of steps, and lets one read the journal while one writes and one waits in the disk's scheduler. */
+    /** Bounds the memory of steps, and lets one read the journal while one writes and one waits in the disk's scheduler. The
+     * replica with the oldest record goes first, because a ring frees no other space before that. */
     final AsyncSemaphore bufferPermits = new AsyncSemaphore(3 * STEP_WEIGHT);
+
+    /** Leaves destaging the other threads of an external journal, and its share of the disk, while many files are recovered. */
+    final AsyncSemaphore scanPermits = new AsyncSemaphore(1);
 
     final ExtentCache.Budget cacheBudget;
 
@@ -90,7 +98,14 @@ final class Destager {
     }
 
     static long getStepBytes(Journal journal) {
-        return Math.min(journal.isExternal() ? EXTERNAL_STEP_BYTES : LOCAL_STEP_BYTES, journal.getSizeBytes() / 8);
+        double bytesPerSecond = journal.getDestagingBytesPerSecond();
+        // Short steps measure the disk before new feeds can fill much of the journal.
+        boolean isMeasuring = Double.isInfinite(bytesPerSecond) && journal.hasFeeds();
+        long stepBytes = Math.clamp(
+                Long.highestOneBit((long) (bytesPerSecond * MAX_STEP_SECONDS)),
+                MIN_LIMITED_STEP_BYTES,
+                journal.isExternal() && !isMeasuring ? EXTERNAL_STEP_BYTES : LOCAL_STEP_BYTES);
+        return Math.min(stepBytes, journal.getSizeBytes() / 8);
     }
 
     static int computeWeight(Journal journal, long byteCount) {
@@ -126,7 +141,7 @@ final class Destager {
     }
 
     void handleAppend(Backlog backlog) {
-        if ((needsStep(backlog) && dueSteps.add(backlog)) || (blocksBulkWrites(backlog) && dueSyncs.add(backlog))) {
+        if (needsStep(backlog) && dueSteps.add(backlog)) {
             scheduleStart();
         }
     }
@@ -153,7 +168,9 @@ final class Destager {
     }
 
     private static boolean needsStep(Backlog backlog) {
-        return backlog.getUnwrittenBytes() >= getStepBytes(backlog.journal);
+        long bulkStepBytes =
+                backlog.replica.getShare().yieldsToFeeds() ? backlog.journal.getBulkStepBytes() : Long.MAX_VALUE;
+        return backlog.getUnwrittenBytes() >= Math.min(getStepBytes(backlog.journal), bulkStepBytes);
     }
 
     private boolean needsSync(Backlog backlog) {
@@ -169,16 +186,7 @@ final class Destager {
         // Reserved replicas become due together, so that their repeated headers share a sync.
         long periodBytes = backlog.replica.hasPackets() ? 1 : Long.highestOneBit(retainedBytes / 2);
         return backlog.getRetainedAddress() < Math.ceilDiv(limitAddress, periodBytes) * periodBytes
-                || blocksBulkWrites(backlog);
-    }
-
-    private boolean blocksBulkWrites(Backlog backlog) {
-        long minAgeNanos = (backlog.replica.acceptsAppends() ? MAX_QUOTA_AGE : MAX_SEAL_DELAY).toNanos();
-        long minBytes = Math.min(LOCAL_STEP_BYTES, backlog.journal.getSizeBytes() / 64);
-        return backlog.journal.holdsScarceQuota(backlog.replica.getShare())
-                && backlog.tail.findFirstExtent() != null
-                && (loop.getNanoTime() - backlog.retainedNanoTime >= minAgeNanos
-                        || (backlog.replica.acceptsAppends() && backlog.getUnwrittenBytes() >= minBytes));
+                || (backlog.getRetainedAddress() < journal.getDueAddress() && !backlog.replica.mayRepeatHeader());
     }
 
     private boolean isOld(Backlog backlog) {
@@ -211,7 +219,8 @@ final class Destager {
         }
         while (runningStepCount < MAX_RUNNING_STEP_COUNT && !dueSteps.isEmpty()) {
             Backlog backlog = dueSteps.removeFirst();
-            if (isReady(backlog) && needsStep(backlog)) {
+            // Consecutive steps would keep the replica from being idle, and so from its sync.
+            if (isReady(backlog) && needsStep(backlog) && !needsSync(backlog)) {
                 runningStepCount++;
                 watchJob(backlog, backlog.replica.writeStep(), () -> runningStepCount--);
             }

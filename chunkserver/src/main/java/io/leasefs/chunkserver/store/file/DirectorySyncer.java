@@ -24,6 +24,7 @@ final class DirectorySyncer {
     private List<CompletableFuture<Void>> pendingRequests = new ArrayList<>();
     private boolean isSyncing;
     private boolean hasUrgentRequest;
+    private boolean omitsDelay;
     private EventLoop.@Nullable Timer delayTimer;
     private long nextDelayedNanoTime;
 
@@ -55,6 +56,12 @@ final class DirectorySyncer {
         startSync();
     }
 
+    /** Lets the next sync start without waiting for further requests, but at its usual priority. */
+    void omitNextDelay() {
+        omitsDelay = true;
+        startSync();
+    }
+
     private void startSync() {
         if (isSyncing || pendingRequests.isEmpty()) {
             return;
@@ -64,13 +71,14 @@ final class DirectorySyncer {
             delayTimer = null;
         }
         long startNanos = loop.getNanoTime();
-        if (!hasUrgentRequest && nextDelayedNanoTime - startNanos > 0) {
+        if (!hasUrgentRequest && !omitsDelay && nextDelayedNanoTime - startNanos > 0) {
             delayTimer = loop.schedule(nextDelayedNanoTime - startNanos, this::startSync);
             return;
         }
         isSyncing = true;
         Executor executor = hasUrgentRequest ? attachedDisk.writeExecutor() : attachedDisk.destageExecutor();
         hasUrgentRequest = false;
+        omitsDelay = false;
         List<CompletableFuture<Void>> requests = pendingRequests;
         pendingRequests = new ArrayList<>();
         DiskTasks.handleResult(

@@ -193,10 +193,18 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
         return runFileOperation(() -> backlog == null ? completedFuture(null) : backlog.writeStep());
     }
 
-    /** A reserved replica repeats its header instead, which costs the data disk nothing. */
+    /** Returns whether the replica can leave its oldest record without the data disk. A repeated header must not follow a newer one. */
+    boolean mayRepeatHeader() {
+        Backlog current = requireNonNull(backlog);
+        return !current.journal.isFailed()
+                && current.tail.findFirstExtent() == null
+                && (!areAppendsStopped || (!file.isCreated() && !isDetaching && pendingHeaderCount == 0));
+    }
+
+    /** A reserved replica repeats its header instead, also after its stream has ended, because a deletion then follows. */
     CompletableFuture<Void> releaseOldestRecords() {
         Backlog current = requireNonNull(backlog);
-        return areAppendsStopped || current.journal.isFailed() || current.tail.findFirstExtent() != null
+        return !mayRepeatHeader()
                 ? syncBacklog(() -> {})
                 : runFileOperation(() -> appendHeader(current, name.header(), true)
                         .exceptionallyCompose(_ -> syncRecords(current, () -> {})));
@@ -227,6 +235,14 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
         return current != null && extent != null && current.journal.isExternal() && extent.position() < endPosition
                 ? current.journal.getReadExecutor()
                 : null;
+    }
+
+    /** On the journal's threads, a scan of the file bypasses the disk's scheduler, and destaging needs those threads too. */
+    @Override
+    protected <T> CompletableFuture<T> runScan(Supplier<CompletableFuture<T>> scan) {
+        return file.isCreated() && findReadExecutor(Long.MAX_VALUE) != null
+                ? store.destager.scanPermits.runOperation(1, scan)
+                : scan.get();
     }
 
     @Override
@@ -444,9 +460,8 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
     private CompletableFuture<Void> syncRecords(Backlog current, Runnable syncListener) {
         long endPosition = current.tail.getEndPosition();
         boolean isComplete = isTailComplete(current);
-        return current.writeSteps(endPosition, file::syncFile).thenCompose(_ -> {
+        return current.syncSteps(endPosition).thenCompose(_ -> {
             syncListener.run();
-            current.releaseQuota();
             isDetaching = isComplete && pendingHeaderCount == 0;
             // Without the journal's id, a load could take the gap of a lost record for an interrupted write.
             boolean mayLackRecords = isTailLost || (current.journal.hasLostRecords() && getDamage() != null);
@@ -497,7 +512,7 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
             Backlog current = backlog;
             CompletableFuture<Void> earlierWrites = current == null || current.tail.findFirstExtent() == null
                     ? completedFuture(null)
-                    : current.writeSteps(position, file::syncFile);
+                    : current.syncSteps(position);
             long headerAddress = current == null ? Journal.NO_ADDRESS : current.getHeaderAddress();
             return earlierWrites
                     .thenCompose(
@@ -507,7 +522,6 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
                         getShare().setQueued(false, store.loop.getNanoTime());
                         if (current != null) {
                             current.releaseRecords(position, headerAddress);
-                            current.releaseQuota();
                         }
                     });
         });
@@ -580,7 +594,6 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
                 : store.attachedDisk.destageExecutor();
         return current.writeSteps(sealedIndex.packetBytes(), write)
                 .thenCompose(_ -> DiskTasks.submitAction(executor, store.loop, install))
-                .thenRun(current::releaseQuota)
                 .whenComplete((_, error) -> {
                     if (error != null) {
                         current.discardWrittenSteps();

@@ -3,15 +3,14 @@ package io.leasefs.chunkserver.store.journal;
 import io.leasefs.chunkserver.store.StreamShare;
 import io.leasefs.protocol.wire.FeedLoad;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Admits the feeds of one disk, oldest first, until their rates reach the measured rate of destaging. The others are stored as bulk. It
- * performs no I/O and reads no clock. journal/feed-shares.md has the measurements behind the constants.
+ * Admits the feeds of one disk, oldest first, until their rates reach the measured rate of destaging, or the limit of the
+ * {@link SpaceForecast}. The others are stored as bulk. It performs no I/O and reads no clock. journal/feed-shares.md has the measurements behind the constants.
  *
  * <p>A wrong estimate only reorders writes. The disk counts as overloaded only if the feeds also keep falling behind.
  */
@@ -26,13 +25,12 @@ final class FeedAdmission {
     /** A disk whose last feed has moved on will soon get another, which must find room in the journal. */
     private static final long FEED_MEMORY_NANOS = Duration.ofMinutes(1).toNanos();
 
-    /** The samples omit the syncs of short files and of the directory, and bulk must not starve. */
-    private static final double USABLE_FRACTION = 0.8;
+    /** The capacity returns over this time. A trim would otherwise admit feeds that fill the write buffers and wait again. */
+    private static final double RECOVERY_NANOS = Duration.ofSeconds(4).toNanos();
 
-    /** While the journal is fuller than bulk can make it, the estimate is too high. Its space must then last the admitted feeds this long. */
-    private static final int MIN_SPACE_SECONDS = 4;
-
-    private static final int SAMPLE_COUNT = 32;
+    /** It returns from the level before a brief shortage, which halves in this time. */
+    private static final double SHORTAGE_HALF_LIFE_NANOS =
+            Duration.ofMillis(250).toNanos();
 
     /** A cold process or a busy host is slow for less than this. */
     private static final long MIN_OVERLOAD_NANOS = Duration.ofSeconds(10).toNanos();
@@ -47,26 +45,29 @@ final class FeedAdmission {
     }
 
     private final Map<StreamShare, Activity> activeFeeds = new LinkedHashMap<>();
-    private final double[] sampledRates = new double[SAMPLE_COUNT];
-    private int sampleCount;
-    private long shortStepBytes;
-    private long shortStepNanos;
-    private long lastStepEndNanos;
+    private final DestagingCosts costs;
+    private final SpaceForecast forecast;
     private long updateNanos;
     private @Nullable Long lastFeedNanoTime;
     private long excessStartNanos;
     private long demandBytesPerSecond;
     private long excessBytesPerSecond;
     private long deficitBytes;
+    private double previousCapacity = Double.POSITIVE_INFINITY;
+    private double recoveredBytesPerSecond;
 
-    /** The rate that new feeds may add before the next update. */
-    private double spareBytesPerSecond = Double.POSITIVE_INFINITY;
+    /** Whether a larger journal would have admitted more at the last update. */
+    private boolean isLimitedBySpace;
+
+    /** The rate of the feeds that have arrived since the last update. */
+    private long addedBytesPerSecond;
 
     /** The start of the oldest feed that is not admitted, while there is an excess. */
     private long cutoffNanos;
 
-    FeedAdmission(long nowNanos) {
-        lastStepEndNanos = nowNanos;
+    FeedAdmission(DestagingCosts costs, SpaceForecast forecast, long nowNanos) {
+        this.costs = costs;
+        this.forecast = forecast;
         updateNanos = nowNanos;
     }
 
@@ -75,35 +76,31 @@ final class FeedAdmission {
                 || (lastFeedNanoTime != null && updateNanos - lastFeedNanoTime < FEED_MEMORY_NANOS);
     }
 
-    /**
-     * Records a step of the destager. A short one counts only if it is a feed's, because the seeks of small files say nothing about
-     * the capacity for feeds.
-     *
-     * @param sampleBytes the size of a long step, up to which short ones are summed
-     */
-    void recordStep(long byteCount, long sampleBytes, boolean isFeed, long submitNanos, long nowNanos) {
-        long durationNanos = Math.min(nowNanos - submitNanos, nowNanos - lastStepEndNanos);
-        lastStepEndNanos = nowNanos;
-        if (byteCount >= sampleBytes) {
-            addSample(byteCount, durationNanos);
-        } else if (isFeed) {
-            shortStepBytes += byteCount;
-            shortStepNanos += durationNanos;
-            if (shortStepBytes >= sampleBytes) {
-                addSample(shortStepBytes, shortStepNanos);
-                shortStepBytes = 0;
-                shortStepNanos = 0;
-            }
-        }
+    /** Returns the rate of the feeds that a journal of any size would admit. */
+    double getSustainedBytesPerSecond() {
+        return Math.min((double) demandBytesPerSecond, costs.estimateFeedBytesPerSecond());
     }
 
     /** Records that {@code share} has a record in the queue. Its stream may have become a feed since that arrived. */
     void recordWaiting(StreamShare share) {
         if (share.isFeed()) {
-            spareBytesPerSecond -= activeFeeds.containsKey(share) ? 0 : share.getBytesPerSecond();
+            addedBytesPerSecond += activeFeeds.containsKey(share) ? 0 : share.getBytesPerSecond();
             activeFeeds.computeIfAbsent(share, _ -> new Activity()).isQueued = true;
             share.setAdmitted(excessBytesPerSecond == 0 || share.getStartNanos() - cutoffNanos < 0);
         }
+    }
+
+    /** Returns whether the space still lasts the feed and all older ones after {@code addedBytes}. A feed's bursts exceed its rate. */
+    boolean allowsBurst(StreamShare share, long addedBytes) {
+        double capacity = forecast.getMaxBytesPerSecond(addedBytes);
+        if (capacity >= demandBytesPerSecond - excessBytesPerSecond + addedBytesPerSecond) {
+            return true;
+        }
+        long olderRate = activeFeeds.keySet().stream()
+                .filter(feed -> feed.getStartNanos() - share.getStartNanos() < 0)
+                .mapToLong(StreamShare::getBytesPerSecond)
+                .sum();
+        return olderRate == 0 || olderRate + share.getBytesPerSecond() <= capacity;
     }
 
     void recordDeparture(StreamShare share, long byteCount, long nowNanos) {
@@ -115,14 +112,17 @@ final class FeedAdmission {
         }
     }
 
-    /** @param freeBytes the space that the journal has for packets */
-    void updateAdmission(long freeBytes, boolean isSpaceScarce, long nowNanos) {
+    void updateAdmission(long nowNanos) {
         long intervalNanos = nowNanos - updateNanos;
-        boolean isUrgent = isSpaceScarce || (spareBytesPerSecond < 0 && excessBytesPerSecond == 0);
-        if (intervalNanos < (isUrgent ? MIN_UPDATE_INTERVAL_NANOS : UPDATE_INTERVAL_NANOS)) {
+        double capacity = Math.min(forecast.getSustainedBytesPerSecond(), forecast.getMaxBytesPerSecond());
+        boolean isCapacityExceeded =
+                capacity < Math.min(previousCapacity, (double) (demandBytesPerSecond - excessBytesPerSecond));
+        boolean isUrgent = demandBytesPerSecond + addedBytesPerSecond > capacity && excessBytesPerSecond == 0;
+        if (!isCapacityExceeded && intervalNanos < (isUrgent ? MIN_UPDATE_INTERVAL_NANOS : UPDATE_INTERVAL_NANOS)) {
             return;
         }
         updateNanos = nowNanos;
+        previousCapacity = capacity;
         activeFeeds.keySet().removeIf(share -> !share.isFeed());
         activeFeeds.values().removeIf(activity -> !activity.isQueued && nowNanos - activity.lastNanos > IDLE_NANOS);
         demandBytesPerSecond = activeFeeds.keySet().stream()
@@ -130,12 +130,15 @@ final class FeedAdmission {
                 .sum();
         lastFeedNanoTime = activeFeeds.isEmpty() ? lastFeedNanoTime : Long.valueOf(nowNanos);
         boolean hadExcess = excessBytesPerSecond > 0;
-        double capacity = estimateCapacity();
-        if (isSpaceScarce) {
-            capacity = Math.min(capacity, (double) freeBytes / MIN_SPACE_SECONDS);
-        }
-        spareBytesPerSecond = capacity - demandBytesPerSecond;
+        double limit = hadExcess
+                ? recoveredBytesPerSecond + intervalNanos / RECOVERY_NANOS * getSustainedBytesPerSecond()
+                : demandBytesPerSecond;
+        capacity = Math.min(capacity, limit);
+        recoveredBytesPerSecond = Math.max(
+                capacity, recoveredBytesPerSecond * StrictMath.pow(0.5, intervalNanos / SHORTAGE_HALF_LIFE_NANOS));
+        addedBytesPerSecond = 0;
         excessBytesPerSecond = 0;
+        isLimitedBySpace = capacity < Math.min((double) demandBytesPerSecond, forecast.getSustainedBytesPerSecond());
         if (demandBytesPerSecond > capacity) {
             admitOldestFeeds(capacity, nowNanos);
         } else if (hadExcess) {
@@ -163,23 +166,9 @@ final class FeedAdmission {
                 .setBytesPerSecond(demandBytesPerSecond)
                 .setExcessBytesPerSecond(excessBytesPerSecond)
                 .setOverloadedDiskCount(isOverloaded ? 1 : 0)
+                .setHasSmallJournal(isOverloaded && isLimitedBySpace)
+                .setIsDestagingBehind(costs.isBehind(updateNanos))
                 .build();
-    }
-
-    private void addSample(long byteCount, long durationNanos) {
-        System.arraycopy(sampledRates, 0, sampledRates, 1, SAMPLE_COUNT - 1);
-        sampledRates[0] = byteCount * 1e9 / Math.max(1, durationNanos);
-        sampleCount = Math.min(sampleCount + 1, SAMPLE_COUNT);
-    }
-
-    /** Takes the upper quartile, because a step may also have waited for a read or a flush. */
-    private double estimateCapacity() {
-        if (sampleCount < 4) {
-            return Double.POSITIVE_INFINITY;
-        }
-        double[] rates = Arrays.copyOf(sampledRates, sampleCount);
-        Arrays.sort(rates);
-        return USABLE_FRACTION * rates[sampleCount * 3 / 4];
     }
 
     /** The oldest feed is admitted whatever its rate. */

@@ -15,6 +15,7 @@ import io.leasefs.protocol.wire.FeedLoad;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -36,10 +37,38 @@ public final class Journal {
 
     static final int MAX_BATCH_BYTES = 8 << 20;
 
+    /**
+     * What destaging must do before a replica releases its records.
+     *
+     * @param address its first batch, or {@link #NO_ADDRESS}
+     * @param needsSync false if it only repeats its header
+     * @param overdueBytes the part of {@code unwrittenBytes} that fills whole steps
+     * @param bytesPerSecond the rate at which an admitted feed adds to them
+     * @param isBulk whether the stream is or was not an admitted feed
+     * @param isSealing whether the stream has ended, and its file is being written
+     */
+    public record Retention(
+            long address,
+            boolean needsSync,
+            long unwrittenBytes,
+            long overdueBytes,
+            long bytesPerSecond,
+            boolean isBulk,
+            boolean isSealing) {}
+
+    /**
+     * One finished task of destaging.
+     *
+     * @param sampleBytes the size of a long step, up to which short ones are summed
+     */
+    public record DestagingStep(long byteCount, long sampleBytes, boolean isFeed, boolean hasSync, long submitNanos) {}
+
     /** A replica that uses the journal. It retains a record in the task in which that record's future completes. */
     public interface Client {
         /** Returns the first batch that the replica needs, or {@link #NO_ADDRESS}. */
         long getRetainedAddress();
+
+        Retention describeRetention();
 
         void onJournalFailure(IOException cause);
     }
@@ -73,6 +102,11 @@ public final class Journal {
             @Override
             public void onUsedBytesChange() {
                 owner.handleUsedBytesChange(Journal.this);
+            }
+
+            @Override
+            public void onThrottling() {
+                owner.checkDestaging();
             }
 
             @Override
@@ -174,23 +208,25 @@ public final class Journal {
                 .build();
         CompletableFuture<JournalExtent> result = mayUseReserve
                 ? writer.submitControl(record)
-                : writer.submitData(record, List.of(), RecordQueue.EXEMPT_SHARE, true);
+                : writer.submitData(record, List.of(), RecordQueue.EXEMPT_SHARE, true, false);
         writer.announceBatch();
         return result.thenApply(JournalExtent::batchAddress);
     }
 
+    /** Queues packets. {@code addsSync} tells that the replica retains no others. */
     public CompletableFuture<JournalExtent> appendPackets(
             long serialNumber,
             long position,
             int lengthBytes,
             List<ByteBuffer> packets,
             StreamShare share,
-            boolean isUrgent) {
+            boolean isUrgent,
+            boolean addsSync) {
         JournalRecord record = JournalRecord.newBuilder()
                 .setSerialNumber(serialNumber)
                 .setAppend(JournalAppend.newBuilder().setPosition(position).setLength(lengthBytes))
                 .build();
-        CompletableFuture<JournalExtent> result = writer.submitData(record, packets, share, isUrgent);
+        CompletableFuture<JournalExtent> result = writer.submitData(record, packets, share, isUrgent, addsSync);
         if (isUrgent && (share.isExempt() || !hasFeeds() || share.hasTokens(loop.getNanoTime()))) {
             writer.announceBatch();
         }
@@ -209,23 +245,41 @@ public final class Journal {
         return writer.dataRequests.admission.hasFeeds();
     }
 
-    /** See {@link RecordQueue#holdsScarceQuota}. */
-    public boolean holdsScarceQuota(StreamShare share) {
-        return writer.dataRequests.holdsScarceQuota(share);
+    /** Returns whether writes wait for space, or soon will. */
+    public boolean isShortOfSpace() {
+        return getDueAddress() > 0 || writer.dataRequests.lacksSpace();
     }
 
-    /** See {@link RecordQueue#releaseQuota}. */
-    public void releaseQuota(StreamShare share, long unwrittenBytes, boolean isSynced) {
-        writer.releaseQuota(share, unwrittenBytes, isSynced);
+    /** See {@link SpaceForecast#getDueAddress}. */
+    public long getDueAddress() {
+        return writer.dataRequests.forecast.getDueAddress();
     }
 
-    /** See {@link FeedAdmission#recordStep}. */
-    public void recordDestagingStep(long byteCount, long sampleBytes, boolean isFeed, long submitNanos) {
-        writer.dataRequests.admission.recordStep(byteCount, sampleBytes, isFeed, submitNanos, loop.getNanoTime());
+    /** See {@link SpaceForecast#getBulkStepBytes}. */
+    public long getBulkStepBytes() {
+        return hasFeeds() ? writer.dataRequests.forecast.getBulkStepBytes() : Long.MAX_VALUE;
+    }
+
+    /** See {@link DestagingCosts#getPeakBytesPerSecond}. */
+    public double getDestagingBytesPerSecond() {
+        return writer.dataRequests.costs.getPeakBytesPerSecond();
+    }
+
+    public void recordDestagingStep(DestagingStep step) {
+        writer.dataRequests.costs.recordStep(step, loop.getNanoTime());
+    }
+
+    /** Visits every client. */
+    void updateForecast() {
+        writer.updateForecast(clients.stream()
+                .map(Client::describeRetention)
+                .filter(retention -> retention.address() != NO_ADDRESS)
+                .sorted(Comparator.comparingLong(Retention::address))
+                .toList());
     }
 
     FeedLoad describeFeedLoad() {
-        writer.dataRequests.updateAdmission(getSizeBytes() - getUsedBytes(), loop.getNanoTime());
+        writer.dataRequests.admission.updateAdmission(loop.getNanoTime());
         return writer.dataRequests.admission.describeLoad();
     }
 

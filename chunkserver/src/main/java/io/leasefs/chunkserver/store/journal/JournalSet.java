@@ -67,7 +67,7 @@ public final class JournalSet {
     private static final int REOPEN_PAUSE_FACTOR = 9;
 
     /** A journal is checked for replicas to destage each time it has grown by this share, and trimmed by twice as much. */
-    private static final int STEP_DIVISOR = 32;
+    static final int STEP_DIVISOR = 32;
 
     /** The records of one journal. */
     public record LoadedJournal(Journal journal, Map<Long, ReplayedReplica> replicas) {}
@@ -240,9 +240,14 @@ public final class JournalSet {
                         && Math.abs(journal.getEndAddress() - notifiedAddress)
                                 >= journal.getSizeBytes() / STEP_DIVISOR)) {
             notifiedAddress = journal.getEndAddress();
-            growthListener.run();
-            trimIfUseful();
+            checkDestaging();
         }
+    }
+
+    void checkDestaging() {
+        journals.forEach(Journal::updateForecast);
+        growthListener.run();
+        trimIfUseful();
     }
 
     /** A failed batch is repeated at its address, so only a new journal avoids an unwritable sector. */
@@ -260,7 +265,9 @@ public final class JournalSet {
         }
         long freedBytes =
                 journal.describeJournal().getTrimAddress() - journal.getWriter().getTrimAddress();
-        return freedBytes >= (journal.isBlocked() ? 1 : 2 * journal.getSizeBytes() / STEP_DIVISOR);
+        long freeBytes = journal.getSizeBytes() - journal.getUsedBytes();
+        return freedBytes
+                > (journal.isBlocked() ? 0 : Math.min(2 * journal.getSizeBytes() / STEP_DIVISOR, freeBytes / 8));
     }
 
     private JournalStateWriter getStateWriter() {
@@ -464,8 +471,7 @@ public final class JournalSet {
         checkCount++;
         List.copyOf(journals).forEach(this::checkJournal);
         unusedJournals.deleteFilesIfDue(getStateWriter());
-        growthListener.run();
-        trimIfUseful();
+        checkDestaging();
         Duration stateInterval = options.device() != null ? EXTERNAL_STATE_INTERVAL : LOCAL_STATE_INTERVAL;
         if (getStateWriter().getIdleNanos() >= stateInterval.toNanos()) {
             DiskTasks.handleResult(loop, getStateWriter().updateOneSlot(false), _ -> {}, this::logStateError);

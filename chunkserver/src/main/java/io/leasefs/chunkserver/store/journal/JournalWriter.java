@@ -32,10 +32,19 @@ final class JournalWriter {
     /** By then the writers have been told of the delay, and those with another pipeline have moved. */
     private static final long MAX_BLOCKED_NANOS = Duration.ofSeconds(5).toNanos();
 
+    /** While records wait for a newer forecast, it is updated at this interval, and less often as it has more replicas to visit. */
+    private static final long MIN_FORECAST_INTERVAL_NANOS =
+            Duration.ofMillis(10).toNanos();
+
+    private static final long FORECAST_NANOS_PER_REPLICA = 50_000;
+
     /** What the writer tells its journal. */
     interface Listener {
         /** Runs after each batch, and when records start to wait for space. */
         void onUsedBytesChange();
+
+        /** Runs repeatedly while records wait for a newer forecast. */
+        void onThrottling();
 
         /** Runs when two consecutive batches have failed, or the disk is full, or the device has left service. */
         void onPersistentFailure(IOException cause);
@@ -61,6 +70,8 @@ final class JournalWriter {
 
     private boolean hasDueControlRequest;
     private boolean isReleaseTimerRunning;
+    private boolean isForecastTimerRunning;
+    private int retentionCount;
     private boolean isBusy;
     private int failedBatchCount;
 
@@ -134,9 +145,9 @@ final class JournalWriter {
 
     /** Queues a creation or packets. Never completes inline. */
     CompletableFuture<JournalExtent> submitData(
-            JournalRecord record, List<ByteBuffer> payload, StreamShare share, boolean isUrgent) {
+            JournalRecord record, List<ByteBuffer> payload, StreamShare share, boolean isUrgent, boolean addsSync) {
         var request = new Request(record, payload, false);
-        dataRequests.addRequest(request, share, isUrgent);
+        dataRequests.addRequest(request, share, isUrgent, addsSync);
         if (record.getAppend().getPosition() > 0) {
             pacer.recordContinuation(record.getSerialNumber());
         }
@@ -168,11 +179,11 @@ final class JournalWriter {
         }
     }
 
-    void releaseQuota(StreamShare share, long unwrittenBytes, boolean isSynced) {
-        dataRequests.releaseQuota(share, unwrittenBytes, isSynced);
-        if (hasQueuedData()) {
-            scheduleBatch();
-        }
+    /** See {@link SpaceForecast#updateForecast}. */
+    void updateForecast(List<Journal.Retention> retentions) {
+        retentionCount = retentions.size();
+        dataRequests.forecast.updateForecast(
+                retentions, trimAddress, endAddress, dataRequests.admission.getSustainedBytesPerSecond());
     }
 
     /** Keeps the device free for the next batch, for which a flush waits. */
@@ -200,7 +211,6 @@ final class JournalWriter {
     /** Runs periodically, and refuses the records that have waited too long for space. */
     void checkBlockedRecords() {
         if (hasQueuedData()) {
-            // The quota ends with the last feed, which no event reports.
             scheduleBatch();
         }
         if (blockedNanoTime != null && loop.getNanoTime() - blockedNanoTime >= MAX_BLOCKED_NANOS) {
@@ -247,6 +257,9 @@ final class JournalWriter {
         }
         int controlCount = batch.requests.size();
         dataRequests.fillBatch(batch, freeBytes, loop.getNanoTime());
+        if (dataRequests.isThrottled()) {
+            scheduleForecast();
+        }
         boolean hasData = batch.requests.size() > controlCount;
         if (hasData || (hasDueControlRequest && controlCount > 0) || (isEmptyBatchDue && freeBytes > 0)) {
             writeBatch(batch.requests, hasData);
@@ -266,6 +279,17 @@ final class JournalWriter {
             listener.onUsedBytesChange();
         } else if (hasData || dataRequests.isEmpty()) {
             blockedNanoTime = null;
+        }
+    }
+
+    private void scheduleForecast() {
+        if (!isForecastTimerRunning) {
+            isForecastTimerRunning = true;
+            loop.schedule(MIN_FORECAST_INTERVAL_NANOS + retentionCount * FORECAST_NANOS_PER_REPLICA, () -> {
+                isForecastTimerRunning = false;
+                listener.onThrottling();
+                scheduleBatch();
+            });
         }
     }
 

@@ -5,9 +5,7 @@ import io.leasefs.chunkserver.wire.JournalRecord;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -16,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
  * <ol>
  *   <li>Creations come first, and then the flushes within a feed's {@link StreamShare}, oldest feed first.
  *   <li>The rest is served by self-clocked fair queueing, so a short write passes long ones. Beside feeds it gets little of each batch,
- *       and a quota of the journal, so that destaging is never far behind when the feeds need space.
+ *       and only what the {@link SpaceForecast} leaves.
  * </ol>
  */
 final class RecordQueue {
@@ -36,12 +34,6 @@ final class RecordQueue {
     /** The rest also leaves this share, so that uploads neither block flushes nor make their writers move. */
     private static final int BULK_RESERVE_DIVISOR = 4;
 
-    /** Beside feeds, the rest may leave destaging as much work as this share of the journal holds. */
-    private static final int BULK_QUOTA_DIVISOR = 8;
-
-    /** A hard disk transfers this many bytes in the time of one sync, which each replica costs. */
-    private static final int SYNC_COST_BYTES = 3 << 20;
-
     /** One record. Only packets have a share that is not exempt. */
     static final class Request {
         final JournalRecord record;
@@ -50,6 +42,7 @@ final class RecordQueue {
         final boolean isControl;
         private StreamShare share = EXEMPT_SHARE;
         private boolean isUrgent;
+        private boolean addsSync;
         private boolean isWithinShare;
         private boolean isTaken;
         private long finishTag;
@@ -88,49 +81,40 @@ final class RecordQueue {
         }
     }
 
-    /** The bytes beyond its share that a replica has had since its last sync. */
-    private static final class QuotaUse {
-        long totalBytes;
-        long unwrittenBytes;
-    }
-
     static final StreamShare EXEMPT_SHARE = new StreamShare();
 
+    final DestagingCosts costs;
+    final SpaceForecast forecast;
     final FeedAdmission admission;
 
     /** The most other bytes that a flush waits for in its own batch, and half of those in the batch before. */
     final long bulkBytesPerBatch;
 
     private final long sizeBytes;
-    private final long quotaBytes;
-    private final long syncCostBytes;
     private final List<Request> requests = new ArrayList<>();
-
-    /** The part of the quota that each stream uses. It is never iterated. */
-    private final Map<StreamShare, QuotaUse> quotaUses = new HashMap<>();
-
-    private long usedQuotaBytes;
     private long virtualTime;
     private int skippedBatchCount;
     private boolean lacksSpace;
+    private boolean isThrottled;
 
     RecordQueue(long sizeBytes, long nowNanos) {
         this.sizeBytes = sizeBytes;
         this.bulkBytesPerBatch = Math.min(MAX_BULK_BYTES, sizeBytes / 64);
-        this.quotaBytes = sizeBytes / BULK_QUOTA_DIVISOR;
-        this.syncCostBytes = Math.min(SYNC_COST_BYTES, quotaBytes / 16);
-        this.admission = new FeedAdmission(nowNanos);
+        this.costs = new DestagingCosts(nowNanos);
+        this.forecast = new SpaceForecast(sizeBytes, costs);
+        this.admission = new FeedAdmission(costs, forecast, nowNanos);
     }
 
     boolean isEmpty() {
         return requests.isEmpty();
     }
 
-    void addRequest(Request request, StreamShare share, boolean isUrgent) {
+    /** @param addsSync whether the record is the first packet that its replica retains */
+    void addRequest(Request request, StreamShare share, boolean isUrgent, boolean addsSync) {
         request.share = share;
         request.isUrgent = isUrgent;
-        request.finishTag =
-                virtualTime + (isInTurn(share) ? 0 : computeCostBytes(request) * (share.isBulk() ? FEED_WEIGHT : 1));
+        request.addsSync = addsSync;
+        request.finishTag = virtualTime + (long) request.getLengthBytes() * (share.isBulk() ? FEED_WEIGHT : 1);
         requests.add(request);
     }
 
@@ -160,52 +144,38 @@ final class RecordQueue {
         return removed;
     }
 
-    /** Returns whether the replica of {@code share} should be synced, to make room in the quota. */
-    boolean holdsScarceQuota(StreamShare share) {
-        return admission.hasFeeds() && usedQuotaBytes > quotaBytes / 2 && quotaUses.containsKey(share);
-    }
-
     /** Returns whether the last {@link #fillBatch} has left a record for lack of space in the journal. */
     boolean lacksSpace() {
         return lacksSpace;
     }
 
-    /** Records what remains to be done for the replica of {@code share}: to write {@code unwrittenBytes}, and perhaps to sync it. */
-    void releaseQuota(StreamShare share, long unwrittenBytes, boolean isSynced) {
-        QuotaUse use = quotaUses.get(share);
-        if (use == null) {
-            return;
-        }
-        long releasedBytes = Math.max(0, use.unwrittenBytes - unwrittenBytes);
-        use.unwrittenBytes -= releasedBytes;
-        usedQuotaBytes -= releasedBytes;
-        if (isSynced && (use.unwrittenBytes == 0 || share.isAdmitted())) {
-            usedQuotaBytes -= use.unwrittenBytes + computeSyncCostBytes(use.totalBytes);
-            quotaUses.remove(share);
-        }
-    }
-
-    void updateAdmission(long freeBytes, long nowNanos) {
-        admission.updateAdmission(
-                freeBytes - sizeBytes / RESERVE_DIVISOR, freeBytes < sizeBytes / BULK_RESERVE_DIVISOR, nowNanos);
+    /** Returns whether the last {@link #fillBatch} has left a record that a newer forecast may allow. */
+    boolean isThrottled() {
+        return isThrottled;
     }
 
     /** Moves records to {@code batch}, for a journal with {@code freeBytes}. */
     void fillBatch(Batch batch, long freeBytes, long nowNanos) {
         lacksSpace = false;
+        isThrottled = false;
         requests.forEach(request -> admission.recordWaiting(request.share));
-        updateAdmission(freeBytes, nowNanos);
+        admission.updateAdmission(nowNanos);
         for (Request request : requests) {
             request.isWithinShare = request.share.isExempt() || request.share.hasTokens(nowNanos);
         }
         requests.sort(Comparator.comparing((Request request) -> !request.hasPriority())
                 .thenComparingLong(request -> computeRank(request, nowNanos)));
+        // The forecast is updated between batches, so one must not take much of the journal.
+        long targetBytes = admission.hasFeeds()
+                ? Math.min(TARGET_BATCH_BYTES, sizeBytes / JournalSet.STEP_DIVISOR)
+                : TARGET_BATCH_BYTES;
         int firstBulkIndex = 0;
         boolean areFlushesTaken = true;
         for (; firstBulkIndex < requests.size() && requests.get(firstBulkIndex).hasPriority(); firstBulkIndex++) {
+            Request request = requests.get(firstBulkIndex);
             areFlushesTaken = areFlushesTaken
-                    && batch.payloadBytes < TARGET_BATCH_BYTES
-                    && tryTake(requests.get(firstBulkIndex), batch, freeBytes - sizeBytes / RESERVE_DIVISOR, nowNanos);
+                    && batch.payloadBytes < targetBytes
+                    && (tryTakeFlush(request, batch, freeBytes, nowNanos) || request.record.hasHeader());
         }
         if (areFlushesTaken || ++skippedBatchCount >= MAX_SKIPPED_BATCH_COUNT) {
             skippedBatchCount = 0;
@@ -215,30 +185,22 @@ final class RecordQueue {
         requests.forEach(request -> request.share.setQueued(!request.isWithinShare, nowNanos));
     }
 
-    /** A turn lasts until the replica's bytes are worth its sync. With shorter ones, the disk would do little else than sync. */
-    private boolean isInTurn(StreamShare share) {
-        QuotaUse use = quotaUses.get(share);
-        return use != null && use.totalBytes < syncCostBytes;
-    }
-
-    private long computeCostBytes(Request request) {
-        QuotaUse use = quotaUses.get(request.share);
-        long previousBytes = use == null ? 0 : use.totalBytes;
-        return request.getLengthBytes()
-                + computeSyncCostBytes(previousBytes + request.getLengthBytes())
-                - computeSyncCostBytes(previousBytes);
-    }
-
-    /** The seals of short replicas share their syncs. */
-    private long computeSyncCostBytes(long byteCount) {
-        return byteCount == 0 ? 0 : Math.min(syncCostBytes, syncCostBytes / 32 + 8 * byteCount);
-    }
-
     private static long computeRank(Request request, long nowNanos) {
         if (!request.hasPriority()) {
             return request.finishTag;
         }
         return request.share.isExempt() ? Long.MIN_VALUE : request.share.getStartNanos() - nowNanos;
+    }
+
+    private boolean tryTakeFlush(Request request, Batch batch, long freeBytes, long nowNanos) {
+        if (request.share.isFeed()
+                && !admission.allowsBurst(request.share, batch.payloadBytes + request.getLengthBytes())) {
+            isThrottled = true;
+            return false;
+        }
+        // Streams that wait create many replicas, and a running feed has reserved its next ones.
+        int reserveCount = request.record.hasHeader() && admission.hasFeeds() ? 2 : 1;
+        return tryTake(request, batch, freeBytes - reserveCount * sizeBytes / RESERVE_DIVISOR, nowNanos);
     }
 
     private void takeBulk(List<Request> candidates, Batch batch, long freeBytes, long nowNanos) {
@@ -251,11 +213,13 @@ final class RecordQueue {
             if (batch.payloadBytes >= targetBytes) {
                 return;
             }
-            if (request.isWithinShare || !hasFeeds || usedQuotaBytes < quotaBytes || isInTurn(request.share)) {
+            if (request.isWithinShare || !hasFeeds || forecast.allowsBulk()) {
                 long reserveBytes = sizeBytes / BULK_RESERVE_DIVISOR + sizeBytes / RESERVE_DIVISOR;
                 if (tryTake(request, batch, freeBytes - reserveBytes, nowNanos)) {
                     virtualTime = Math.max(virtualTime, request.finishTag);
                 }
+            } else {
+                isThrottled = true;
             }
         }
     }
@@ -267,10 +231,7 @@ final class RecordQueue {
             if (request.isWithinShare) {
                 request.share.spendTokens(request.getLengthBytes());
             } else {
-                usedQuotaBytes += computeCostBytes(request);
-                QuotaUse use = quotaUses.computeIfAbsent(request.share, _ -> new QuotaUse());
-                use.totalBytes += request.getLengthBytes();
-                use.unwrittenBytes += request.getLengthBytes();
+                forecast.chargeBulk(request.getLengthBytes(), request.addsSync);
             }
         }
         if (request.isTaken) {

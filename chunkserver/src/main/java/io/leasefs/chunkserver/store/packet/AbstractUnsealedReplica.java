@@ -119,6 +119,11 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
         return null;
     }
 
+    /** Starts {@code scan}, which reads all stored packets, now or later. */
+    protected <T> CompletableFuture<T> runScan(Supplier<CompletableFuture<T>> scan) {
+        return scan.get();
+    }
+
     /** Returns the size from which the queued packets are split over several calls of {@link #storePackets}. */
     protected long getWriteLimitBytes(boolean isUrgent) {
         return Long.MAX_VALUE;
@@ -288,10 +293,10 @@ public abstract class AbstractUnsealedReplica implements UnsealedReplica {
             if (index.packetBytes() == 0 && damage == null) {
                 return CompletableFuture.completedFuture(null);
             }
-            return DiskTasks.submitTask(
+            return runScan(() -> DiskTasks.submitTask(
                             requireNonNullElse(findReadExecutor(Long.MAX_VALUE), attachedDisk.readExecutor()),
                             loop,
-                            () -> scanStoredPackets(new PacketIndexBuilder()))
+                            () -> scanStoredPackets(new PacketIndexBuilder())))
                     .thenAccept(this::applyScan);
         });
     }

@@ -161,6 +161,9 @@ final class TableSummariesTest {
         public void onUsedBytesChange() {}
 
         @Override
+        public void onThrottling() {}
+
+        @Override
         public void onPersistentFailure(IOException cause) {
             throw new AssertionError(cause);
         }
@@ -178,7 +181,11 @@ final class TableSummariesTest {
                             .setPosition(writer.getEndAddress())
                             .setLength(lengthBytes));
                     results.add(writer.submitData(
-                            record.build(), List.of(PAYLOAD.slice(0, lengthBytes)), RecordQueue.EXEMPT_SHARE, true));
+                            record.build(),
+                            List.of(PAYLOAD.slice(0, lengthBytes)),
+                            RecordQueue.EXEMPT_SHARE,
+                            true,
+                            false));
                 }
             }
             assertThat(scheduler.runUntil(
