@@ -5,9 +5,6 @@ import io.leasefs.benchmarks.namespace.EditLoad;
 import io.leasefs.benchmarks.store.LeaseFsStore;
 import io.leasefs.metadata.config.MetadataNodeConfig;
 import io.leasefs.metadata.raft.LogLimits;
-import io.leasefs.protocol.wire.Empty;
-import io.leasefs.protocol.wire.MetadataRequest;
-import io.leasefs.protocol.wire.MetadataServerStatus;
 import java.io.Closeable;
 import java.io.IOException;
 
@@ -31,13 +28,14 @@ final class LogFill implements Closeable {
         load = new EditLoad(store, DIRECTORY, CLIENT_COUNT, FILE_COUNT);
         load.addExistingFiles(store.getBlockingClient().listDirectory(SyntheticNamespace.ARCHIVE_PATH));
         long thresholdBytes = LogLimits.fromImageThreshold(MetadataNodeConfig.DEFAULT_IMAGE_THRESHOLD_BYTES)
-                .scaleToImage(fetchStatus(cluster).getImageBytes())
+                .scaleToImage(cluster.getLeaderServerStatus().getImageBytes())
                 .imageThresholdBytes();
         load.startLoad(EDITS_PER_SECOND, (_, _) -> {});
         cluster.waitUntil(
-                () -> fetchStatus(cluster).getLogBytes() >= THRESHOLD_SHARE * thresholdBytes, "the log is not full");
+                () -> cluster.getLeaderServerStatus().getLogBytes() >= THRESHOLD_SHARE * thresholdBytes,
+                "the log is not full");
         load.stopLoad();
-        logBytes = fetchStatus(cluster).getLogBytes();
+        logBytes = cluster.getLeaderServerStatus().getLogBytes();
     }
 
     long getLogBytes() {
@@ -53,13 +51,5 @@ final class LogFill implements Closeable {
     public void close() throws IOException {
         load.close();
         store.close();
-    }
-
-    private static MetadataServerStatus fetchStatus(ScaleCluster cluster) throws IOException {
-        return cluster.callLeader(MetadataRequest.newBuilder()
-                        .setGetStatus(Empty.getDefaultInstance())
-                        .setIsServerStatusOnly(true))
-                .getClusterStatus()
-                .getServer();
     }
 }

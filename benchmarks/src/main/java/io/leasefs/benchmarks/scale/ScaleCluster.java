@@ -27,6 +27,7 @@ import io.leasefs.protocol.wire.ClusterStatus;
 import io.leasefs.protocol.wire.Empty;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
+import io.leasefs.protocol.wire.MetadataServerStatus;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -230,7 +231,10 @@ final class ScaleCluster implements Closeable {
         processes.startNodes(processes.getMetadataServers());
     }
 
+    /** Polls the leader's own status first, because frequent polls of the whole status would delay the view. */
     void waitForCompleteView() throws IOException {
+        waitUntil(
+                () -> getLeaderServerStatus().getReportedServerCount() == getServerCount(), "the leader lacks reports");
         waitUntil(() -> getLeaderStatus().getStorage().getIsViewComplete(), "the leader's view is incomplete");
     }
 
@@ -250,6 +254,14 @@ final class ScaleCluster implements Closeable {
     ClusterStatus getLeaderStatus() throws IOException {
         return callLeader(MetadataRequest.newBuilder().setGetStatus(Empty.getDefaultInstance()))
                 .getClusterStatus();
+    }
+
+    MetadataServerStatus getLeaderServerStatus() throws IOException {
+        return callLeader(MetadataRequest.newBuilder()
+                        .setGetStatus(Empty.getDefaultInstance())
+                        .setIsServerStatusOnly(true))
+                .getClusterStatus()
+                .getServer();
     }
 
     long countServers(ChunkServerStatus.State state) throws IOException {
