@@ -13,7 +13,7 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sealed replicas of one file. Callers hold the monitor of its {@link LocationTable} shard.
+ * The sealed replicas of one file. Callers hold the monitor of its {@link LocationRun}.
  *
  * <p>A chunk is one {@code long} that packs three 21-bit {@link SlotTable slots}. The lowest fields are used, and the
  * others are 0. The sign bit marks a chunk whose further slots are in the overflow map.

@@ -4,32 +4,31 @@ import io.leasefs.protocol.ChunkId;
 import io.leasefs.protocol.report.SliceReader;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 
 /**
  * Records the slices of several servers in a {@link LocationTable}, in one pass in file id order.
  *
  * <p>One server's replicas lie several memory pages apart in the table, so a slice by itself costs a TLB miss and two
- * cache misses per replica. The files of a shard run fit in the second-level cache, and are loaded once for all slices.
+ * cache misses per replica. The files of a run fit in the second-level cache, and are loaded once for all slices.
  */
 final class SliceMerger {
-    /** Bounds the time for which a shard's monitor is held. */
+    /** Bounds the time for which a run's monitor is held. */
     private static final int MAX_REPLICAS_PER_SLICE_AND_STEP = 256;
 
     /** With fewer slices, most cache lines of a run are not needed. */
     private static final int MIN_SLICES_FOR_PREFETCH = 16;
 
     private static final int MAX_PREFETCHED_CHUNKS_PER_FILE = 128;
-    private static final int RUN_SIZE = 1 << LocationTable.SHARD_RUN_SHIFT;
     private static final long NO_RUN = Long.MAX_VALUE;
 
     private final LocationTable table;
     private final SliceCursor[] slices;
 
-    /** The shard run of each slice's current replica, or {@link #NO_RUN} for a finished slice. */
+    /** The run of each slice's current replica, or {@link #NO_RUN} for a finished slice. */
     private final long[] runNumbers;
 
-    private final @Nullable FileLocations[] filesOfRun = new FileLocations[RUN_SIZE];
+    private final LocationRun emptyRun = new LocationRun();
     private final long[] fileIds = new long[MAX_REPLICAS_PER_SLICE_AND_STEP];
     private final int[] chunkIndexes = new int[MAX_REPLICAS_PER_SLICE_AND_STEP];
 
@@ -66,20 +65,18 @@ final class SliceMerger {
 
     /** Takes one step in each slice that is at {@code runNumber}. Returns the lowest run with unrecorded replicas. */
     private long recordRun(long runNumber) {
-        long firstFileId = runNumber << LocationTable.SHARD_RUN_SHIFT;
-        LocationShard shard = table.getShard(firstFileId);
+        LocationRun run = Objects.requireNonNullElse(table.findRun(runNumber), emptyRun);
         long nextRunNumber = NO_RUN;
-        synchronized (shard) {
-            shard.copyFiles(firstFileId, filesOfRun);
+        synchronized (run) {
             if (countOccurrences(runNumbers, runNumber) >= MIN_SLICES_FOR_PREFETCH) {
                 // The first pass loads the array headers, on which the loop bounds of the second depend.
-                prefetchRun(1);
-                prefetchRun(MAX_PREFETCHED_CHUNKS_PER_FILE);
+                prefetchRun(run, 1);
+                prefetchRun(run, MAX_PREFETCHED_CHUNKS_PER_FILE);
             }
             for (int sliceIndex = 0; sliceIndex < slices.length; sliceIndex++) {
                 if (runNumbers[sliceIndex] == runNumber) {
                     runNumbers[sliceIndex] =
-                            slices[sliceIndex].isAborted() ? NO_RUN : recordStep(sliceIndex, runNumber);
+                            slices[sliceIndex].isAborted() ? NO_RUN : recordStep(sliceIndex, runNumber, run);
                 }
                 nextRunNumber = Math.min(nextRunNumber, runNumbers[sliceIndex]);
             }
@@ -88,13 +85,13 @@ final class SliceMerger {
     }
 
     /** Records a slice's current replica and following ones of its run. Returns the run of the next one. */
-    private long recordStep(int sliceIndex, long runNumber) {
+    private long recordStep(int sliceIndex, long runNumber, LocationRun run) {
         SliceReader reader = slices[sliceIndex].reader;
         int recordedCount = 0;
         long nextRunNumber;
         do {
-            int replicaCount = reader.copyReplicas(reader.getFileId() | (RUN_SIZE - 1), fileIds, chunkIndexes);
-            recordReplicas(slices[sliceIndex], hasOnlySlot[sliceIndex], replicaCount, reader.getVersion());
+            int replicaCount = reader.copyReplicas(reader.getFileId() | (LocationRun.SIZE - 1), fileIds, chunkIndexes);
+            recordReplicas(run, slices[sliceIndex], hasOnlySlot[sliceIndex], replicaCount, reader.getVersion());
             recordedCount += replicaCount;
             nextRunNumber = reader.readReplica() ? getRunNumber(reader) : NO_RUN;
         } while (nextRunNumber == runNumber && recordedCount < MAX_REPLICAS_PER_SLICE_AND_STEP);
@@ -102,13 +99,14 @@ final class SliceMerger {
     }
 
     /** The loop is short and its iterations are independent, so that their cache misses overlap. */
-    private void recordReplicas(SliceCursor slice, boolean isOnlySlot, int replicaCount, long version) {
+    private void recordReplicas(
+            LocationRun run, SliceCursor slice, boolean isOnlySlot, int replicaCount, long version) {
         int slot = slice.slot;
         long digest = 0;
         for (int index = 0; index < replicaCount; index++) {
             long fileId = fileIds[index];
             int chunkIndex = chunkIndexes[index];
-            FileLocations locations = filesOfRun[(int) fileId & (RUN_SIZE - 1)];
+            FileLocations locations = run.findFile(fileId);
             if (locations == null || !locations.matchesReplica(chunkIndex, version)) {
                 slice.addUnmatchedReplica(fileId, chunkIndex, version);
             } else if ((isOnlySlot && locations.tryAppendSlot(chunkIndex, slot))
@@ -119,9 +117,10 @@ final class SliceMerger {
         slice.digestChange ^= digest;
     }
 
-    private void prefetchRun(int chunkLimit) {
+    private void prefetchRun(LocationRun run, int chunkLimit) {
         long loadedWords = 0;
-        for (FileLocations locations : filesOfRun) {
+        for (int index = 0; index < LocationRun.SIZE; index++) {
+            FileLocations locations = run.findFile(index);
             loadedWords += locations == null ? 0 : locations.prefetchWords(chunkLimit);
         }
         loadSink = loadedWords;
@@ -136,6 +135,6 @@ final class SliceMerger {
     }
 
     private static long getRunNumber(SliceReader reader) {
-        return reader.getFileId() >>> LocationTable.SHARD_RUN_SHIFT;
+        return reader.getFileId() >>> LocationRun.SHIFT;
     }
 }

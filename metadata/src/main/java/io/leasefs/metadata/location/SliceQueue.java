@@ -5,30 +5,34 @@ import io.leasefs.metadata.work.WorkerTasks;
 import io.leasefs.protocol.runtime.EventLoop;
 import io.leasefs.protocol.wire.SealedSlice;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
- * Collects slices into batches, each of which one worker merges. Merging saves time only for slices that cover the same
- * files, so a group of slices is sorted by file id before it is divided.
+ * Collects slices into batches, each of which one worker merges.
+ *
+ * <p>Merging saves time only for slices that cover the same files. A batch therefore takes the lowest file ids, which
+ * lets servers that started late catch up with the others, and a second worker starts only if the queue is long.
  */
 public final class SliceQueue {
-    /** While one group is collected, the workers apply the others. */
-    private static final int GROUP_COUNT = 4;
-
-    private static final int BATCHES_PER_GROUP = 2;
-    private static final long MAX_GROUP_DELAY_NANOS = 250_000_000;
+    private static final int MAX_BATCH_SIZE = 256;
+    private static final int MIN_PARALLEL_QUEUE_SIZE = 1024;
 
     private final EventLoop loop;
     private final Executor workerPool;
     private final LocationTable locations;
-    private List<QueuedSlice> queuedSlices = new ArrayList<>();
-    private EventLoop.@Nullable Timer groupTimer;
     private final Deque<byte[]> freeBuffers = new ArrayDeque<>();
+
+    /** Guarded by this object's monitor, as is {@link #runningBatchCount}. */
+    private final Queue<QueuedSlice> queuedSlices =
+            new PriorityQueue<>(Comparator.comparingLong(slice -> slice.cursor().getFileId()));
+
+    private int runningBatchCount;
 
     private record QueuedSlice(SliceCursor cursor, Runnable callback) {}
 
@@ -60,36 +64,30 @@ public final class SliceQueue {
         }
     }
 
-    /**
-     * Has a worker apply the slice of {@code cursor}, and then runs {@code callback} on the loop.
-     *
-     * @param pullCount how many slices can be pulled and unapplied at once
-     */
-    public void submitSlice(SliceCursor cursor, int pullCount, Runnable callback) {
+    /** Has a worker apply the slice of {@code cursor}, and then runs {@code callback} on the loop. */
+    public synchronized void submitSlice(SliceCursor cursor, Runnable callback) {
         queuedSlices.add(new QueuedSlice(cursor, callback));
-        if (queuedSlices.size() >= pullCount / GROUP_COUNT) {
-            startGroup();
-        } else if (groupTimer == null) {
-            groupTimer = loop.schedule(MAX_GROUP_DELAY_NANOS, this::startGroup);
-        }
+        startBatch();
     }
 
-    private void startGroup() {
-        if (groupTimer != null) {
-            groupTimer.cancel();
-            groupTimer = null;
-        }
-        List<QueuedSlice> group = queuedSlices;
-        queuedSlices = new ArrayList<>();
-        group.sort(Comparator.comparingLong(slice -> slice.cursor().reader.getFileId()));
-        for (List<QueuedSlice> batch : Lists.partition(group, Math.ceilDiv(group.size(), BATCHES_PER_GROUP))) {
+    private synchronized void startBatch() {
+        if (queuedSlices.size() >= (runningBatchCount == 0 ? 1 : MIN_PARALLEL_QUEUE_SIZE)) {
+            List<QueuedSlice> batch = Stream.generate(queuedSlices::remove)
+                    .limit(Math.min(MAX_BATCH_SIZE, queuedSlices.size()))
+                    .toList();
+            runningBatchCount++;
             WorkerTasks.runOnWorker(
                     workerPool, loop, () -> applyBatch(batch), callbacks -> callbacks.forEach(loop::execute));
         }
     }
 
+    /** The worker starts the next batch itself, because the loop may be busy with a replay. */
     private List<Runnable> applyBatch(List<QueuedSlice> batch) {
         SliceMerger.applySlices(locations, Lists.transform(batch, QueuedSlice::cursor));
+        synchronized (this) {
+            runningBatchCount--;
+            startBatch();
+        }
         return Lists.transform(batch, QueuedSlice::callback);
     }
 }

@@ -359,7 +359,7 @@ public final class ReportReceiver {
         LogPosition position = message.getSeenPosition();
         SliceCursor cursor = sliceQueue.createCursor(
                 message.getSlice(), stream.slot, isAhead(position) ? MAX_EARLY_UNMATCHED_COUNT : Integer.MAX_VALUE);
-        sliceQueue.submitSlice(cursor, slicePuller.getPullCount(), () -> finishSlice(stream, position, cursor));
+        sliceQueue.submitSlice(cursor, () -> finishSlice(stream, position, cursor));
     }
 
     private void finishSlice(ReportStream stream, LogPosition position, SliceCursor cursor) {

@@ -1,5 +1,6 @@
 package io.leasefs.metadata.location;
 
+import java.time.Duration;
 import static io.leasefs.metadata.namespace.StateDriver.createSeal;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -148,6 +149,35 @@ class LocationTableTest {
         for (int chunkIndex = 0; chunkIndex < chunkCount; chunkIndex++) {
             assertThat(listSlots(new ChunkId(lease.getFileId(), chunkIndex))).containsExactlyInAnyOrder(1, 2, 3, 4);
         }
+    }
+
+    @Test
+    void workerInOneRunBlocksNoOtherRun() {
+        table.addDeletedReplica(new ChunkId(1, 0), 1);
+        Runnable updater = () -> LongStream.rangeClosed(1, 8 * LocationTable.SHARD_COUNT)
+                .forEach(runNumber -> table.addDeletedReplica(new ChunkId(runNumber << 10, 0), 1));
+
+        table.visitFile(
+                1, _ -> assertThat(CompletableFuture.runAsync(updater)).succeedsWithin(Duration.ofSeconds(30)));
+    }
+
+    @Test
+    void losesNoFileWhileAnotherThreadEmptiesItsRun() {
+        List<CompletableFuture<Void>> results = LongStream.of(1, 2, 100)
+                .mapToObj(fileId -> CompletableFuture.runAsync(
+                        () -> {
+                            var chunkId = new ChunkId(fileId, 0);
+                            for (int step = 0; step < 50_000; step++) {
+                                table.addDeletedReplica(chunkId, 1);
+                                assertThat(table.getChunkLimit(fileId)).isOne();
+                                table.removeReplica(chunkId, slotOwners[1]);
+                            }
+                        },
+                        task -> Thread.ofPlatform().start(task)))
+                .toList();
+
+        results.forEach(CompletableFuture::join);
+        assertThat(table.findRun(0)).isNull();
     }
 
     @Test
