@@ -1,6 +1,5 @@
 package io.leasefs.metadata.location;
 
-import java.time.Duration;
 import static io.leasefs.metadata.namespace.StateDriver.createSeal;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +14,7 @@ import io.leasefs.protocol.wire.FileLease;
 import io.leasefs.protocol.wire.ReplicaReport;
 import io.leasefs.protocol.wire.SealedSlice;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -157,8 +157,7 @@ class LocationTableTest {
         Runnable updater = () -> LongStream.rangeClosed(1, 8 * LocationTable.SHARD_COUNT)
                 .forEach(runNumber -> table.addDeletedReplica(new ChunkId(runNumber << 10, 0), 1));
 
-        table.visitFile(
-                1, _ -> assertThat(CompletableFuture.runAsync(updater)).succeedsWithin(Duration.ofSeconds(30)));
+        table.visitFile(1, _ -> assertThat(CompletableFuture.runAsync(updater)).succeedsWithin(Duration.ofSeconds(30)));
     }
 
     @Test
