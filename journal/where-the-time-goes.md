@@ -124,6 +124,11 @@ reading when the run ended, so it is in none of these figures and its bytes are 
 under 73%. With one run per build on such different machines, the changes' gain at this size is not established. Half of the feeds were done after 20 s. Then almost none completed for 10 s, and the rest followed.
 That fits TCP's retransmission back-off on a saturated tunnel, ended by the client's 30 s timeout for a silent leader. Fewer pings may make it worse. Neither was checked.
 
+## With paced reports and few reserves
+
+The question: with recorders that open their next file ahead, how far is the worst flush wait from the bare relay's, without a fault, at a roll-over and after the loss of a zone? And does an
+inline roll-over still collapse? One machine can count the leader's packets, but it has no tunnels, and cannot hold 2,508 real servers. Six storage machines first check the build and the scripts.
+
 ## What stands in the way
 
 - **A roll-over of all feeds at once costs the leader too many packets.** Each file needs a close, a create and a first chunk, and then about six more chunks, each of which three servers report. Heartbeats alone keep the leader's tunnel 70% busy.

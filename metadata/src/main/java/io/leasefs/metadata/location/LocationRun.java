@@ -37,7 +37,7 @@ final class LocationRun {
     FileLocations getOrCreateFile(long fileId) {
         FileLocations locations = findFile(fileId);
         if (locations == null) {
-            if (pages[getPageIndex(fileId)] == EMPTY_PAGE) {
+            if (isInEmptyPage(fileId)) {
                 pages[getPageIndex(fileId)] = new FileLocations[PAGE_SIZE];
             }
             locations = new FileLocations();
@@ -60,11 +60,16 @@ final class LocationRun {
     }
 
     void addFileIds(long runNumber, LongList fileIds) {
-        for (int index = 0; index < SIZE; index += pages[getPageIndex(index)] == EMPTY_PAGE ? PAGE_SIZE : 1) {
+        for (int index = 0; index < SIZE; index += isInEmptyPage(index) ? PAGE_SIZE : 1) {
             if (findFile(index) != null) {
                 fileIds.add((runNumber << SHIFT) + index);
             }
         }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // All runs share that one array.
+    private boolean isInEmptyPage(long fileId) {
+        return pages[getPageIndex(fileId)] == EMPTY_PAGE;
     }
 
     private static int getPageIndex(long fileId) {
