@@ -17,12 +17,14 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Compares timelines, clips, playlists and range links of random feeds with a model of the stored frames. The system properties {@code
- * footage.firstSeed} and {@code footage.seedCount} select other seeds.
+ * footage.firstSeed} and {@code footage.seedCount} select other seeds with rare events.
  */
 class FootagePropertyTest extends FootageTestCase {
     private static final int RANGE_COUNT = 5;
@@ -36,16 +38,18 @@ class FootagePropertyTest extends FootageTestCase {
     private RandomFeed model;
 
     /** The first two have a copy of a run that ends with it or starts before it. */
-    static LongStream listSeeds() {
+    static Stream<Arguments> listSeeds() {
         long firstSeed = Long.getLong("footage.firstSeed", 0);
-        return LongStream.concat(
-                LongStream.of(3018, 4256),
-                LongStream.range(firstSeed, firstSeed + Long.getLong("footage.seedCount", 30)));
+        return Stream.concat(
+                LongStream.concat(LongStream.of(3018, 4256), LongStream.range(0, 30))
+                        .mapToObj(seed -> Arguments.of(seed, false)),
+                LongStream.range(firstSeed, firstSeed + Long.getLong("footage.seedCount", 20))
+                        .mapToObj(seed -> Arguments.of(seed, true)));
     }
 
     @ParameterizedTest
     @MethodSource("listSeeds")
-    void givesEachPictureOfRangeOnceAndNothingElse(long seed) throws Exception {
+    void givesEachPictureOfRangeOnceAndNothingElse(long seed, boolean hasRareEvents) throws Exception {
         Format format = List.of(Format.TS, Format.MP4, Format.MKV).get((int) (seed % 3));
         int groupFrameCount = seed % 2 == 0 ? 25 : 100;
         if (!STREAMS.containsKey(List.of(format, groupFrameCount))) {
@@ -53,7 +57,7 @@ class FootagePropertyTest extends FootageTestCase {
         }
         stream = STREAMS.get(List.of(format, groupFrameCount));
         var random = new Random(new Random(seed).nextLong());
-        model = new RandomFeed(stream, feed, client, random);
+        model = new RandomFeed(stream, feed, client, random, hasRareEvents);
         model.recordFeed();
         String context = "seed %d, %s with groups of %d, %s".formatted(seed, format, groupFrameCount, model.events);
 

@@ -23,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -237,6 +238,29 @@ class OverlappingFootageTest extends FootageTestCase {
                     .extracting(segment -> segment.endMillis() - segment.startMillis())
                     .containsExactly(600L, 1000L);
         }
+    }
+
+    /** The second encoder starts at a random frame, and takes over at its last key frame that is 0.1 s before the end of the first. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 2, 3, 4, 5})
+    void hasOneFrameOfEachMomentWhereverOtherEncoderStarts(long seed) throws Exception {
+        var random = new SplittableRandom(seed);
+        Format format = seed % 2 == 0 ? Format.TS : Format.MP4;
+        int startIndex = 25 * random.nextInt(1, 4) + random.nextInt(4, 20);
+        int keyIndex = 125 + startIndex % 25;
+        Source first = feed.encodeSource(format, 6, " -an -bf 0 -s 64x48");
+        Source second = feed.encodeSource(format, 6, " -an -bf 0 -s 64x48 -vf vflip");
+        feed.recordFile(first, 0);
+        feed.recordFile(second, startIndex / 25.0);
+
+        assertThat(decodeClip(0, 20))
+                .containsExactlyElementsOf(Iterables.concat(
+                        first.frames().subList(0, keyIndex), second.frames().subList(keyIndex - startIndex, 150)));
+        Path playlist = Files.write(directory.resolve("playlist"), readPlaylist(feed.footage, TimeRange.ALL));
+        assertThat(Programs.runProgram(
+                                "ffprobe", "-v", "quiet", "-show_entries", "packet=size", "-of", "default=nw=1:nk=1", playlist.toString())
+                        .lines())
+                .hasSize(startIndex + 150);
     }
 
     @ParameterizedTest

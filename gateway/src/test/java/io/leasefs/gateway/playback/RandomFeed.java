@@ -37,6 +37,7 @@ final class RandomFeed {
     private final TestFeed feed;
     private final LeaseFsClient client;
     private final Random random;
+    private final boolean hasRareEvents;
     private final Source source;
     private Upload upload;
     private boolean needsHeader = true;
@@ -45,7 +46,9 @@ final class RandomFeed {
     /** The capture time of a frame exceeds its timestamp by this much. */
     private double delaySeconds;
 
-    RandomFeed(NumberedStream stream, TestFeed feed, LeaseFsClient client, Random random) throws IOException {
+    /** {@code hasRareEvents} adds successors whose clocks are far ahead, and losses that the frame numbers hide. */
+    RandomFeed(NumberedStream stream, TestFeed feed, LeaseFsClient client, Random random, boolean hasRareEvents) throws IOException {
+        this.hasRareEvents = hasRareEvents;
         this.stream = stream;
         this.units = stream.units;
         this.feed = feed;
@@ -65,7 +68,7 @@ final class RandomFeed {
             switch (random.nextInt(7)) {
                 case 0 -> pauseSource();
                 case 1 -> stallNetwork();
-                case 2 -> loseFrames();
+                case 2 -> loseFrames(firstIndex);
                 case 3 -> rollOver();
                 case 4 -> reconnect();
                 case 5 -> addSecondReceiver(firstIndex);
@@ -92,8 +95,12 @@ final class RandomFeed {
         }
     }
 
-    private void loseFrames() {
+    private void loseFrames(int firstIndex) {
         int number = getNumber(index);
+        if (hasRareEvents && tryLoseKeyFrame(firstIndex)) {
+            addEvent("hidden loss from " + number);
+            return;
+        }
         // The frame numbers of the stream have four bits, so they do not show every loss.
         for (index = findUnit(index, random.nextInt(70, 110));
                 !stream.startsGroup(units.get(index))
@@ -105,6 +112,27 @@ final class RandomFeed {
             index++;
         }
         addEvent("loss from " + number);
+    }
+
+    /** The frame numbers continue across the loss, which follows a whole group, and ends shortly before a key frame. */
+    private boolean tryLoseKeyFrame(int firstIndex) {
+        int groupFrameCount = stream.groupFrameCount;
+        int lastNumber = getNumber(index) - 1;
+        int keyNumber = lastNumber - lastNumber % groupFrameCount;
+        for (int nextIndex = findUnit(index, 60);
+                keyNumber - groupFrameCount >= getNumber(firstIndex) && nextIndex < findUnit(index, 150);
+                nextIndex++) {
+            int number = getNumber(nextIndex);
+            int stepCount = number % groupFrameCount - lastNumber % groupFrameCount;
+            if (number > keyNumber + groupFrameCount
+                    && number % groupFrameCount > Math.max(0, groupFrameCount - 30)
+                    && stepCount != 1
+                    && Math.floorMod(stepCount, 16) <= 1) {
+                index = nextIndex;
+                return true;
+            }
+        }
+        return false;
     }
 
     private void rollOver() throws IOException {
@@ -164,8 +192,8 @@ final class RandomFeed {
         boolean isAppended = random.nextBoolean();
         double skewSeconds = random.nextDouble(-0.3, 0.3);
         // The first key frame of a stream at a much later time is that of a replayed file.
-        if (skewSeconds > 0.1 && hasUninterruptedGroupBefore(keyIndex, firstIndex)) {
-            skewSeconds *= 40;
+        if (hasRareEvents && skewSeconds > 0 && hasUninterruptedGroupBefore(keyIndex, firstIndex)) {
+            skewSeconds *= 100;
         }
         addEvent("takeover from %d (recovered %b, appended %b, skew %.2f s)"
                 .formatted(getNumber(keyIndex), isRecovered, isAppended, skewSeconds));
