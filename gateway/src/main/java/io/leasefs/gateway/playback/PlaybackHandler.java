@@ -163,7 +163,7 @@ public final class PlaybackHandler {
             if (Math.max(endOffset, fragment == null ? 0 : fragment.sampleOffset() + 1) > input.getKnownLength()) {
                 input.refreshLength();
             }
-            if (endOffset > input.getKnownLength()) {
+            if (!isLimited && endOffset > input.getKnownLength()) {
                 throw refusal;
             }
             input.seek(startOffset);

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param droppedDiscontinuityCount the count of discontinuities among those
  * @param lastSegment the position of a live playlist, also if that segment has been dropped
  * @param targetSeconds the rounded duration of the longest segment that it has had, so that it changes as rarely as RFC 8216 allows
- * @param version counts the changes of a live playlist, at all gateways
+ * @param version counts the reloads that have changed a live playlist, at all gateways
  */
 record Playlist(
         List<Segment> segments,
@@ -65,6 +65,11 @@ record Playlist(
         return dropSegments(joined, keptIndex);
     }
 
+    Playlist withNextVersion() {
+        return new Playlist(
+                segments, firstSequence, droppedDiscontinuityCount, lastSegment, targetSeconds, version + 1);
+    }
+
     long getEndSequence() {
         return firstSequence + segments.size();
     }
@@ -89,7 +94,7 @@ record Playlist(
                                 .count(),
                 allSegments.getLast().getPosition(),
                 Math.max(targetSeconds, computeTargetSeconds(keptSegments)),
-                version + 1);
+                version);
     }
 
     /**

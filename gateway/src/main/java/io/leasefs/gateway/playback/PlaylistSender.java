@@ -134,7 +134,11 @@ final class PlaylistSender {
         exchange.reserveMemory(
                 (long) CACHED_SEGMENT_HEAP_BYTES * playlist.segments().size());
         for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-            Playlist proposal = addRecentSegments(footage, key, playlist, now);
+            Playlist updated = addRecentSegments(footage, key, playlist, now);
+            // The version rises by one, so that the leader refuses a change to a state that another gateway has
+            // changed.
+            Playlist proposal =
+                    updated.lastSegment() == null || updated.equals(playlist) ? updated : updated.withNextVersion();
             playlist = adoptSharedPlaylist(footage, sharedKey, proposal);
             if (playlist.equals(proposal)) {
                 break;

@@ -221,6 +221,27 @@ class LivePlaylistTest {
     }
 
     @Test
+    void keepsNumbersIfGatewayThatMissedReloadBothDropsAndAppends() throws Exception {
+        Source source = feed.encodeSource(Format.TS, 3, "");
+        nowSeconds = 200;
+        String firstPath = recordFile(source, 0);
+        loadText("");
+        var secondRequest = gateway.createRequest(
+                        gateway.secondAddress, "/files" + feed.path + "?playlist&from=" + getTime(0))
+                .setHeader("Authorization", "Bearer " + gateway.token);
+        assertThat(gateway.sendRequest(secondRequest).statusCode()).isEqualTo(200);
+        feed.startUpload(source).writeSeconds(0, 3, 100);
+        NavigableMap<Long, Entry> entries = loadEntries("");
+        recordFile(source, 50);
+        gateway.client.deletePath(firstPath, false);
+
+        String secondText = new String(gateway.sendRequest(secondRequest).body(), UTF_8);
+
+        assertThat(loadEntries("")).isEqualTo(entries.tailMap(3L));
+        assertThat(secondText).isEqualTo(loadText(""));
+    }
+
+    @Test
     void keepsTargetDurationAfterLongGroupHasLeftWindow() throws Exception {
         nowSeconds = 200;
         feed.recordFile(feed.encodeSource(Format.TS, 8, " -g 100"), 0);

@@ -258,7 +258,14 @@ class OverlappingFootageTest extends FootageTestCase {
                         first.frames().subList(0, keyIndex), second.frames().subList(keyIndex - startIndex, 150)));
         Path playlist = Files.write(directory.resolve("playlist"), readPlaylist(feed.footage, TimeRange.ALL));
         assertThat(Programs.runProgram(
-                                "ffprobe", "-v", "quiet", "-show_entries", "packet=size", "-of", "default=nw=1:nk=1", playlist.toString())
+                                "ffprobe",
+                                "-v",
+                                "quiet",
+                                "-show_entries",
+                                "packet=size",
+                                "-of",
+                                "default=nw=1:nk=1",
+                                playlist.toString())
                         .lines())
                 .hasSize(startIndex + 150);
     }

@@ -47,7 +47,8 @@ final class RandomFeed {
     private double delaySeconds;
 
     /** {@code hasRareEvents} adds successors whose clocks are far ahead, and losses that the frame numbers hide. */
-    RandomFeed(NumberedStream stream, TestFeed feed, LeaseFsClient client, Random random, boolean hasRareEvents) throws IOException {
+    RandomFeed(NumberedStream stream, TestFeed feed, LeaseFsClient client, Random random, boolean hasRareEvents)
+            throws IOException {
         this.hasRareEvents = hasRareEvents;
         this.stream = stream;
         this.units = stream.units;
