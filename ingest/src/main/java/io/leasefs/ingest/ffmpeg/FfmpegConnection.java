@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.leasefs.ingest.camera.CameraConnection;
 import io.leasefs.ingest.camera.RemuxOptions;
 import io.leasefs.media.matroska.MatroskaParameterSetFilter;
+import io.leasefs.media.mpegts.ClampedTimeRepair;
 import io.leasefs.protocol.FeedSource;
 import io.leasefs.protocol.wire.IngestContainer;
 import io.leasefs.protocol.wire.IngestState;
@@ -40,6 +41,8 @@ final class FfmpegConnection implements CameraConnection {
 
     private final KeyFrameSizes keyFrameSizes = new KeyFrameSizes();
     private final KeyFrameFilter filter = new KeyFrameFilter(keyFrameSizes);
+    private final ClampedFrames clampedFrames = new ClampedFrames();
+    private final ClampedTimeRepair timeRepair = new ClampedTimeRepair(clampedFrames);
     private final MatroskaParameterSetFilter matroskaFilter = new MatroskaParameterSetFilter();
     private boolean isAborted;
     private volatile @Nullable Defect loggedDefect;
@@ -130,7 +133,7 @@ final class FfmpegConnection implements CameraConnection {
     private Outcome copyOutput(Process process) throws IOException, InterruptedException {
         child.complete(process.toHandle());
         Stopwatch stopwatch = Stopwatch.createStarted();
-        var log = new FfmpegLog(source, options, keyFrameSizes);
+        var log = new FfmpegLog(source, options, keyFrameSizes, clampedFrames);
         var areOptionsSuitable = new CompletableFuture<Boolean>();
         Thread logReader =
                 Thread.ofPlatform().daemon().name("ffmpeg-log").start(() -> readLog(process, log, areOptionsSuitable));
@@ -181,7 +184,10 @@ final class FfmpegConnection implements CameraConnection {
     private int filterBytes(byte[] block, int length, boolean isEnd, Consumer<ByteBuffer> output)
             throws InterruptedException {
         if (options.container() != IngestContainer.MATROSKA) {
-            return filter.filterBytes(block, length, isEnd, output);
+            int finalLength = filter.filterBytes(block, length, isEnd, output);
+            // The output has views of the block.
+            timeRepair.repairPackets(ByteBuffer.wrap(block, 0, finalLength));
+            return finalLength;
         }
         ByteBuffer input = ByteBuffer.wrap(block, 0, length);
         matroskaFilter.filterBytes(input, isEnd, output);

@@ -75,11 +75,11 @@ final class FfmpegLog {
     private long videoFrameCount;
     private @Nullable String change;
 
-    FfmpegLog(FeedSource source, RemuxOptions options, KeyFrameSizes keyFrameSizes) {
+    FfmpegLog(FeedSource source, RemuxOptions options, KeyFrameSizes keyFrameSizes, ClampedFrames clampedFrames) {
         this.keyFrameSizes = keyFrameSizes;
         this.source = source;
         this.options = options;
-        changes = new StreamChanges(options.container());
+        changes = new StreamChanges(options.container(), clampedFrames);
     }
 
     /** Returns whether the child has listed all streams of the camera, and is about to write its output. */
@@ -127,9 +127,8 @@ final class FfmpegLog {
             keyFrameSizes.addSize(Integer.parseInt(size.group(1)));
             return;
         }
-        if (change == null) {
-            change = changes.findChange(line);
-        }
+        String newChange = changes.findChange(line);
+        change = change == null ? newChange : change;
         isSegmented |= line.startsWith("[hls @ ");
         isInputOpen |= line.startsWith("[info] Input #0");
         isOutputOpen |= line.startsWith("[info] Output #0");

@@ -16,7 +16,7 @@ final class StreamChanges {
 
     private static final Pattern TIMESTAMP_STEP =
             Pattern.compile("Non-monoton\\w+ DTS.* previous: (-?\\d{1,18}), current: (-?\\d{1,18})");
-    private static final Pattern SECOND_OUTPUT = Pattern.compile("output stream 1:|ost#1:");
+    private static final Pattern OUTPUT_STREAM = Pattern.compile("(?:output stream |ost#)(\\d{1,3}):(\\d{1,3})");
     private static final Pattern NEW_STREAM = Pattern.compile("\\[warning] New (video|audio) stream ");
 
     /** The output {@code framehash} lists each stream's initial configuration, and a later one as the side data of a packet. */
@@ -46,13 +46,15 @@ final class StreamChanges {
     }
 
     private final long ticksPerMilli;
+    private final ClampedFrames clampedFrames;
     private final Map<String, String> headerHashesByStream = new HashMap<>();
     private final Map<String, InitialRequest> requestsByPlaylist = new HashMap<>();
 
     /** The repetitions of initial requests that the demuxer has not yet skipped. */
     private long pendingRepetitionCount;
 
-    StreamChanges(IngestContainer container) {
+    StreamChanges(IngestContainer container, ClampedFrames clampedFrames) {
+        this.clampedFrames = clampedFrames;
         ticksPerMilli = container == IngestContainer.MATROSKA ? 1 : 90;
     }
 
@@ -72,12 +74,20 @@ final class StreamChanges {
     /** ffmpeg takes the timestamps of a script for continuous. After a step back it gives each frame those of the previous one. */
     private boolean showsTimestampReset(String line) {
         Matcher step = TIMESTAMP_STEP.matcher(line);
-        return line.endsWith(" invalid dropping")
-                || line.contains(" invalid dropping st:")
-                || (step.find()
-                        && !SECOND_OUTPUT.matcher(line).find()
-                        && Long.parseLong(step.group(1)) - Long.parseLong(step.group(2))
-                                > MAX_TIMESTAMP_STEP_MILLIS * ticksPerMilli);
+        if (!step.find()) {
+            return line.endsWith(" invalid dropping") || line.contains(" invalid dropping st:");
+        }
+        Matcher stream = OUTPUT_STREAM.matcher(line);
+        boolean namesStream = stream.find();
+        if (namesStream && !stream.group(1).equals("0")) {
+            return false;
+        }
+        long time = Long.parseLong(step.group(2));
+        boolean isRestart = Long.parseLong(step.group(1)) - time > MAX_TIMESTAMP_STEP_MILLIS * ticksPerMilli;
+        if (namesStream) {
+            clampedFrames.addFrame(Integer.parseInt(stream.group(2)), time, isRestart);
+        }
+        return isRestart;
     }
 
     private boolean showsNewSequenceHeader(String line) {

@@ -80,7 +80,7 @@ abstract class FfmpegFixture {
         return decodeContent(content, "-vn -ac 1 -ar 8000 -f u8").length / 8000.0;
     }
 
-    private byte[] decodeContent(byte[] content, String outputOptions) throws Exception {
+    byte[] decodeContent(byte[] content, String outputOptions) throws Exception {
         Path file = Files.write(directory.resolve("content"), content);
         Process process = Clips.createProcessBuilder("-threads 1 -i " + file + " " + outputOptions + " -")
                 .redirectError(Redirect.DISCARD)

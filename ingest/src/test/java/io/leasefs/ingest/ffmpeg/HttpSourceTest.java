@@ -120,7 +120,6 @@ class HttpSourceTest extends FfmpegFixture {
     }
 
     @Test
-    @ExpectedFailure("until the next connection, the frames after a restart of the timestamps are 11 µs apart")
     void keepsFrameDurationsAfterRestartOfTimestamps() throws Exception {
         byte[] stream = Bytes.concat(encodeSegment(), encodeSegment());
         Path file = Files.write(
@@ -130,6 +129,32 @@ class HttpSourceTest extends FfmpegFixture {
         byte[] framesAtOriginalRate = Clips.runFfmpeg("-i " + file + " -vf fps=10 -f framecrc -");
 
         assertThat(Clips.parseFrames(new String(framesAtOriginalRate, UTF_8))).hasSize(2 * TestVideo.FRAME_COUNT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", " -bf 2"})
+    void keepsAudioAndVideoTogetherAfterRestartOfTimestamps(String videoOptions) throws Exception {
+        byte[] part = Clips.runFfmpeg("-f lavfi -i sine=r=16000:d=4 " + TestVideo.formatSource(SMALL) + H264
+                + videoOptions + " -c:a aac -f mpegts -");
+        byte[] stream = Bytes.concat(part, part);
+
+        Recording recording = recordCamera(startServer(_ -> stream) + "/live.ts");
+
+        assertThat(recording.getDefectMessage()).isEqualTo("the camera's timestamps have restarted");
+        assertThat(decodeFrames(recording.getContent())).isEqualTo(decodeFrames(stream));
+        assertThat(measureLastTimeSeconds(recording, "v")).isBetween(7.5, 8.5);
+        assertThat(measureLastTimeSeconds(recording, "a")).isBetween(7.0, 8.5);
+    }
+
+    @Test
+    @ExpectedFailure("until the next connection, the frames after a restart of the timestamps have equal times in Matroska")
+    void keepsFrameDurationsOfMatroskaAfterRestartOfTimestamps() throws Exception {
+        byte[] part = Clips.runFfmpeg(TestVideo.formatSource(SMALL) + " -c:v mpeg4 -g 10 -f mpegts -");
+        byte[] stream = Bytes.concat(part, part);
+
+        Recording recording = recordCamera(startServer(_ -> stream) + "/live.ts");
+
+        assertThat(measureLastTimeSeconds(recording, "v")).isBetween(7.5, 8.5);
     }
 
     @ParameterizedTest
@@ -236,6 +261,21 @@ class HttpSourceTest extends FfmpegFixture {
             }
         }
         return output.toByteArray();
+    }
+
+    /** Returns the decoding time of the last frame of the stream with that type, from the start of the recording. */
+    private double measureLastTimeSeconds(Recording recording, String streamType) throws Exception {
+        List<String> lines = new String(
+                        decodeContent(recording.getContent(), "-map 0:" + streamType + " -c copy -f framecrc"), UTF_8)
+                .lines()
+                .toList();
+        double ticksPerSecond = lines.stream()
+                .filter(line -> line.startsWith("#tb"))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.indexOf('/') + 1)))
+                .sum();
+        return Long.parseLong(
+                        Splitter.on(',').trimResults().splitToList(lines.getLast()).get(1))
+                / ticksPerSecond;
     }
 
     private byte[] readFirstAudioFrames(byte[] content) throws Exception {
