@@ -8,7 +8,8 @@
 
 **Fix.** A child maps only the audio whose parameters are known, so it records the video at once. If some is unknown, an overlapping child replaces it, with a second output that decodes that audio.
 Its first frame opens a third connection. That output cannot be part of every child, because ffmpeg refuses an output without streams. Releases 5.1 and 9 have no common spelling of the specifier, so a trial at the start selects one.
+The first version closed the first connection at once, because that had not flushed yet, and a survey with real processes showed up to 13 s of missing video.
 
 **Cost.** Two overlapping reconnections. The audio up to the last connection's first key frame is lost, as for an added stream.
 
-**Tests.** `HttpSourceTest.noticesAudioThatStartsAfterAnalysis` and `keepsSecondConnectionUnlessAudioStartsWithinIt`.
+**Tests.** `HttpSourceTest.noticesAudioThatStartsAfterAnalysis`, `keepsSecondConnectionUnlessAudioStartsWithinIt`, and `CameraScenarioTest.keepsConnectionWhoseDefectPrecedesItsFirstFlush`.

@@ -103,7 +103,7 @@ final class FeedWorker {
         Receiver replaced = replacedReceiver;
         if (replaced != null
                 && (status.getState() != IngestState.STARTING
-                        || !isReceiving(replaced.getSnapshot().status().getState())
+                        || !deliversFrames(replaced.getSnapshot())
                         || (replaced.isClaimAllowed && !isWriter)
                         || nowNanos - startNanos > OVERLAP_TIMEOUT_NANOS)) {
             retireReceiver(replaced);
@@ -126,6 +126,12 @@ final class FeedWorker {
             current.abortConnection();
         }
         return nowNanos < retryNanos && !isReceiving(status.getState()) ? startFailure : status;
+    }
+
+    /** A defect can show before the first flush. */
+    private static boolean deliversFrames(Receiver.Snapshot snapshot) {
+        IngestState state = snapshot.status().getState();
+        return isReceiving(state) || (state == IngestState.STARTING && snapshot.needsReconnection());
     }
 
     private void retireReceiver(@Nullable Receiver retired) {

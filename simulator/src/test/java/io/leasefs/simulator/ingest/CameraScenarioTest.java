@@ -71,6 +71,24 @@ class CameraScenarioTest {
     }
 
     @Test
+    void keepsConnectionWhoseDefectPrecedesItsFirstFlush() throws Exception {
+        addFeed(5);
+        camera.extraSetupTime = Duration.ofSeconds(10);
+        cluster.waitUntil(() -> camera.connectionCount == 1);
+        SimulatedCamera.Connection connection = server.getLastConnection(URL);
+        cluster.runFor(Duration.ofSeconds(9));
+
+        RemuxOptions options = RemuxOptions.createDefault(IngestContainer.MPEG_TS, FeedSource.parseUrl(URL));
+        connection.setDefect(new Defect("a change", options));
+        cluster.runFor(Duration.ofSeconds(4));
+        FootageChecker checker = startChecker();
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(camera.connectionCount).isEqualTo(2);
+        checkFootage(checker);
+    }
+
+    @Test
     void reportsCameraWithoutKeyFrames() throws Exception {
         addFeed(100 * LONG_GROUP_FRAME_COUNT);
         cluster.runFor(Duration.ofMinutes(6));
