@@ -1,11 +1,9 @@
 package io.leasefs.ingest.ffmpeg;
 
 import io.leasefs.media.mpegts.ClampedTimeRepair;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.concurrent.TimeUnit;
 
 /**
  * The frames whose timestamps a child has replaced, because they had stepped back. They pass from the thread of its stderr to that of
@@ -14,15 +12,20 @@ import java.util.concurrent.TimeUnit;
 final class ClampedFrames implements ClampedTimeRepair.ClampLog {
     private static final int FIRST_PID = 0x100;
 
-    /** A camera can also send frames that are a few ticks apart, which the log lacks. Only the first of them waits. */
-    private static final Duration TIMEOUT = Duration.ofSeconds(1);
+    /**
+     * A camera can also send frames that are a few ticks apart, which the log lacks, so the waits of a connection are limited. They
+     * are counted, because a pause of the process would exceed a deadline.
+     */
+    private static final int MAX_IDLE_WAIT_COUNT = 20;
+
+    private static final long WAIT_MILLIS = 50;
 
     /** The frames of one stream since the restart. */
     private record Run(long firstTime, long lastTime, long stepCount) {}
 
     private final Map<Integer, Run> runsByPid = new HashMap<>();
     private long frameCount;
-    private boolean hasTimedOut;
+    private int idleWaitCount;
 
     /** @param time the frame's original decoding time */
     synchronized void addFrame(int streamIndex, long time, boolean isRestart) {
@@ -38,10 +41,10 @@ final class ClampedFrames implements ClampedTimeRepair.ClampLog {
 
     @Override
     public synchronized OptionalLong findFrameTicks(int pid, long clampedFrameCount) throws InterruptedException {
-        long deadlineNanoTime = System.nanoTime() + TIMEOUT.toNanos();
-        while (frameCount < clampedFrameCount && !hasTimedOut) {
-            TimeUnit.NANOSECONDS.timedWait(this, deadlineNanoTime - System.nanoTime());
-            hasTimedOut = deadlineNanoTime - System.nanoTime() <= 0;
+        while (frameCount < clampedFrameCount && idleWaitCount < MAX_IDLE_WAIT_COUNT) {
+            long previousCount = frameCount;
+            wait(WAIT_MILLIS);
+            idleWaitCount = frameCount == previousCount ? idleWaitCount + 1 : 0;
         }
         Run run = runsByPid.get(pid);
         return run == null
