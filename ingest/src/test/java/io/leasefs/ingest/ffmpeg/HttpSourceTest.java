@@ -147,7 +147,8 @@ class HttpSourceTest extends FfmpegFixture {
     }
 
     @Test
-    @ExpectedFailure("until the next connection, the frames after a restart of the timestamps have equal times in Matroska")
+    @ExpectedFailure(
+            "until the next connection, the frames after a restart of the timestamps have equal times in Matroska")
     void keepsFrameDurationsOfMatroskaAfterRestartOfTimestamps() throws Exception {
         byte[] part = Clips.runFfmpeg(TestVideo.formatSource(SMALL) + " -c:v mpeg4 -g 10 -f mpegts -");
         byte[] stream = Bytes.concat(part, part);
@@ -273,8 +274,10 @@ class HttpSourceTest extends FfmpegFixture {
                 .filter(line -> line.startsWith("#tb"))
                 .mapToDouble(line -> Double.parseDouble(line.substring(line.indexOf('/') + 1)))
                 .sum();
-        return Long.parseLong(
-                        Splitter.on(',').trimResults().splitToList(lines.getLast()).get(1))
+        return Long.parseLong(Splitter.on(',')
+                        .trimResults()
+                        .splitToList(lines.getLast())
+                        .get(1))
                 / ticksPerSecond;
     }
 

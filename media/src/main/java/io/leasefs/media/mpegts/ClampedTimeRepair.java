@@ -39,7 +39,9 @@ public final class ClampedTimeRepair {
 
     /** Rewrites the next packets of the stream, which are those up to the limit of {@code bytes}. */
     public void repairPackets(ByteBuffer bytes) throws InterruptedException {
-        for (int index = 0; index + TransportPacket.PACKET_BYTES <= bytes.limit(); index += TransportPacket.PACKET_BYTES) {
+        for (int index = 0;
+                index + TransportPacket.PACKET_BYTES <= bytes.limit();
+                index += TransportPacket.PACKET_BYTES) {
             repairPacket(new TransportPacket(bytes, index));
         }
     }
@@ -70,7 +72,8 @@ public final class ClampedTimeRepair {
         clampedFrameCount += stepTicks;
         OptionalLong frameTicks = log.findFrameTicks(pid, clampedFrameCount);
         if (frameTicks.isPresent()) {
-            long repairedTicks = frameTicks.getAsLong() == 0 ? stream.lastStepTicks : stepTicks * frameTicks.getAsLong();
+            long repairedTicks =
+                    frameTicks.getAsLong() == 0 ? stream.lastStepTicks : stepTicks * frameTicks.getAsLong();
             stream.shiftTicks += Math.max(0, repairedTicks - stepTicks);
             hasShift = true;
         }
