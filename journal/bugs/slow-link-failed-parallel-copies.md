@@ -6,9 +6,10 @@
 And each of 128 uploads sent 128 KiB before it could measure the link, which took longer than `flush.timeout`.
 
 **Fix.** The server closes such a connection after 60 s only while half of its read buffers are in use, and otherwise after 10 minutes.
+That alone still failed one of 8 files on real processes: requests waited at the server for longer than their grants lasted. Such a request is now repeated with the newer grant, and a reader with a pending block keeps renewing it.
 A recursive copy starts with 2 MiB of such first bytes, and adds about what has completed in the last 2 s.
 
 **Cost.** A paused reader keeps its send queue longer while memory is plentiful. Files of over 16 KiB reach 128 parallel copies only after three rounds.
 A Java program that opens that many streams on such a link still gets timeouts, because each stream has its own limit of bytes in transit.
 
-**Tests.** `SlowLinkTest.parallelDownloadsComplete`, `CopyLimiterTest`. `SlowLinkTest.parallelUploadsComplete` is the expected failure of the remainder.
+**Tests.** `SlowLinkTest.parallelDownloadsComplete` and `downloadsOutlastTheirGrants`, `CopyLimiterTest`. `SlowLinkTest.parallelUploadsComplete` is the expected failure of the remainder.

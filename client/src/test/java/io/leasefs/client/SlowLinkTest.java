@@ -16,6 +16,8 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Parallel copies of a recursive {@code put} or {@code get} share a slow link to a healthy cluster. */
 class SlowLinkTest extends SimulatedClientFixture {
@@ -49,6 +51,14 @@ class SlowLinkTest extends SimulatedClientFixture {
     @Test
     void parallelDownloadsComplete() throws IOException {
         assertDownloadsComplete(16, 2000 << 10);
+    }
+
+    /** A server starts a read only when its earlier responses have left, which takes longer than a grant lasts. */
+    @ParameterizedTest
+    @CsvSource({"16, 2000", "12, 4000"})
+    void downloadsOutlastTheirGrants(int fileCount, int fileKibibytes) throws IOException {
+        cluster.getNetwork().setHighWatermarkBytes(64 << 10);
+        assertDownloadsComplete(fileCount, fileKibibytes << 10);
     }
 
     /** Each of 16 streams has the share that each of 128 has at 2 Mbit/s. */

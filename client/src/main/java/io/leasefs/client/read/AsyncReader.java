@@ -247,7 +247,7 @@ public final class AsyncReader {
 
     CompletableFuture<Block> fetchBlock(long startOffset, long endOffset, ReadClass readClass) {
         return submit(result -> {
-            renewer.recordRead(startOffset);
+            renewer.recordFetch(startOffset, result);
             follower.recordRead();
             new BlockFetch(group, this, startOffset, endOffset, readClass, result).start();
         });

@@ -358,6 +358,12 @@ final class BlockFetch implements ClientLoop.Operation {
                                     pendingRequestCount--;
                                     if (source.mayRefuse() && failure.getCode() == ErrorCode.READ_REFUSED) {
                                         handleRefusal(source, failure.getExpectedWaitMillis());
+                                    } else if (failure.getCode() == ErrorCode.GRANT_EXPIRED
+                                            && Round.this.equals(round)
+                                            && !request.getGrant()
+                                                    .equals(reader.getLayout().getGrant())) {
+                                        // The request has outlasted its grant behind other responses.
+                                        sendRead(source);
                                     } else {
                                         handleFailure(source, failure);
                                     }

@@ -6,6 +6,7 @@ import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.protocol.wire.MetadataResponse;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,7 @@ final class LayoutRenewer {
     private @Nullable CompletableFuture<MetadataResponse> call;
     private long readOffset;
     private int idlePeriodCount;
+    private final AtomicInteger pendingFetchCount = new AtomicInteger();
     private int skippedPeriodCount;
     private boolean isStopped;
 
@@ -48,6 +50,13 @@ final class LayoutRenewer {
         }
     }
 
+    /** Like {@link #recordRead}. The reader is not idle until {@code fetch} ends, which can take long on a slow link. */
+    void recordFetch(long offset, CompletableFuture<?> fetch) {
+        recordRead(offset);
+        pendingFetchCount.incrementAndGet();
+        fetch.whenComplete((block, error) -> pendingFetchCount.decrementAndGet());
+    }
+
     void stopRenewals() {
         isStopped = true;
         if (timer != null) {
@@ -62,7 +71,8 @@ final class LayoutRenewer {
         AccessGrant grant = layout.getGrant();
         timer = group.getLoop().getEventLoop().schedule(PERIOD_NANOS, () -> {
             timer = null;
-            if (++idlePeriodCount <= MAX_IDLE_PERIOD_COUNT) {
+            idlePeriodCount = pendingFetchCount.get() > 0 ? 0 : idlePeriodCount + 1;
+            if (idlePeriodCount <= MAX_IDLE_PERIOD_COUNT) {
                 // A follower's lists renew the grant too, but start at the end of the file.
                 if ((grant.equals(layout.getGrant()) || ++skippedPeriodCount > 1) && (call == null || call.isDone())) {
                     renewLayout();
