@@ -33,6 +33,7 @@ public record DensityBenchmark(
     /** The store is in a steady state if {@code journalFraction} and {@code backlogBytes} stop growing. */
     public record Period(
             WaitSummary flushWaits,
+            double maxOldWaitMillis,
             double busyFraction,
             double flushFraction,
             double destagingFraction,
@@ -42,10 +43,11 @@ public record DensityBenchmark(
         String formatRow() {
             return String.format(
                     Locale.ROOT,
-                    "%7.0f %7.0f %7.0f %5.0f%% %7.0f%% %9.0f%% %7.0f%% %11d %12.1f",
+                    "%7.0f %7.0f %7.0f %11.0f %5.0f%% %7.0f%% %9.0f%% %7.0f%% %11d %12.1f",
                     flushWaits.p50Millis(),
                     flushWaits.p99Millis(),
                     flushWaits.maxMillis(),
+                    maxOldWaitMillis,
                     100 * busyFraction,
                     100 * flushFraction,
                     100 * destagingFraction,
@@ -59,7 +61,7 @@ public record DensityBenchmark(
     public record DensityReport(List<Period> periods, List<String> errors) implements Report {
         @Override
         public String formatText() {
-            return "    p50     p99   worst   busy  flushes  destaging  journal  backlog MB  excess MB/s\n"
+            return "    p50     p99   worst  oldest 1/4   busy  flushes  destaging  journal  backlog MB  excess MB/s\n"
                     + periods.stream().map(Period::formatRow).collect(Collectors.joining("\n"));
         }
     }
@@ -77,7 +79,7 @@ public record DensityBenchmark(
         this(replicaCount, flushBytes, duration, cachesJournal, 0, false, seed);
     }
 
-    /** The run ends early if the journal is nearly full, because a cluster's writers then leave the disk. */
+    /** Without admission the run ends early if the journal is nearly full, because a cluster's writers then leave the disk. */
     public DensityReport runBenchmark() throws IOException {
         ModelledServer server = ModelledServer.formatServer(CAPACITY_BYTES, ssdJournalBytes, seed);
         server.disk().setCachingJournal(cachesJournal);
@@ -90,14 +92,14 @@ public record DensityBenchmark(
         AgingBenchmark.scheduleRead(server);
         List<Period> periods = new ArrayList<>();
         JournalStatus status = server.store().describeJournal();
-        while (periods.size() < PERIOD_COUNT && !status.isNearlyFull()) {
+        while (periods.size() < PERIOD_COUNT && !endsRun(status)) {
             long startNanos = server.loop().getNanoTime();
             long startBusyNanos = server.queue().getBusyNanos();
             long startWriteNanos = server.queue().getWriteNanos();
             long startDestagingNanos = server.queue().getDestagingNanos();
             long maxExcessBytesPerSecond = 0;
             long elapsedNanos = 0;
-            while (elapsedNanos < duration.toNanos() / PERIOD_COUNT && !status.isNearlyFull()) {
+            while (elapsedNanos < duration.toNanos() / PERIOD_COUNT && !endsRun(status)) {
                 server.loop().runFor(Duration.ofSeconds(1));
                 status = server.store().describeJournal();
                 maxExcessBytesPerSecond =
@@ -106,6 +108,7 @@ public record DensityBenchmark(
             }
             periods.add(new Period(
                     feeds.takeWaits(),
+                    feeds.takeMaxOldWaitMillis(),
                     (double) (server.queue().getBusyNanos() - startBusyNanos) / elapsedNanos,
                     (double) (server.queue().getWriteNanos() - startWriteNanos) / elapsedNanos,
                     (double) (server.queue().getDestagingNanos() - startDestagingNanos) / elapsedNanos,
@@ -116,6 +119,10 @@ public record DensityBenchmark(
         long endSeconds = Duration.ofNanos(server.loop().getNanoTime()).toSeconds();
         return new DensityReport(
                 periods,
-                status.isNearlyFull() ? List.of("the journal was nearly full after " + endSeconds + " s") : List.of());
+                endsRun(status) ? List.of("the journal was nearly full after " + endSeconds + " s") : List.of());
+    }
+
+    private boolean endsRun(JournalStatus status) {
+        return status.isNearlyFull() && !usesAdmission;
     }
 }

@@ -50,6 +50,9 @@ final class ModelledFeeds {
     private static final byte[] ZEROS = new byte[Packets.MAX_PAYLOAD_BYTES];
     private static final long FLUSH_INTERVAL_NANOS = 1_000_000_000;
 
+    /** A feed that admission has slowed skips further flushes, which bounds the model's memory. */
+    private static final int MAX_PENDING_FLUSH_COUNT = 20;
+
     private final ModelledServer server;
     private final SimulatedLoop loop;
     private final long chunkBytes;
@@ -58,6 +61,8 @@ final class ModelledFeeds {
     private boolean computesChecksums;
     private boolean statesPace;
     private long lastStartNanos;
+    private long oldFeedLimitNanos;
+    private long maxOldWaitNanos;
     private long lastFileId;
     private long acceptedBytes;
     private long refusedFlushCount;
@@ -79,6 +84,7 @@ final class ModelledFeeds {
     void startEqualFeeds(int feedCount, int flushBytes) {
         for (int index = 0; index < feedCount; index++) {
             new Feed(flushBytes, loop.getRandom().nextLong(chunkBytes), allocateStartNanos()).start();
+            oldFeedLimitNanos = index <= feedCount / 4 ? lastStartNanos : oldFeedLimitNanos;
         }
     }
 
@@ -105,6 +111,13 @@ final class ModelledFeeds {
         WaitSummary summary = WaitSummary.fromHistogram(waitsMicros);
         waitsMicros.reset();
         return summary;
+    }
+
+    /** Returns the longest wait of the oldest quarter of the equal feeds since the last call. */
+    double takeMaxOldWaitMillis() {
+        double waitMillis = maxOldWaitNanos / 1e6;
+        maxOldWaitNanos = 0;
+        return waitMillis;
     }
 
     ReplicaHeader createHeader() {
@@ -166,7 +179,9 @@ final class ModelledFeeds {
 
         private void sendFlush() {
             long reserveBytes = DiskReserve.computeReserveBytes(server.disk().getCapacityBytes());
-            if (replica == null || server.disk().getAvailableBytes() - flushBytes < reserveBytes) {
+            if (replica == null
+                    || (statesPace && pendingFlushes.size() == MAX_PENDING_FLUSH_COUNT)
+                    || server.disk().getAvailableBytes() - flushBytes < reserveBytes) {
                 refusedFlushCount++;
             } else {
                 ByteBuf packets = createPackets(replica.getChunkId().fileId(), endOffset, flushBytes);
@@ -207,8 +222,9 @@ final class ModelledFeeds {
         @Override
         public void onDurable(Progress durable) {
             while (!pendingFlushes.isEmpty() && pendingFlushes.element().endOffset() <= durable.getEndOffset()) {
-                waitsMicros.recordValue(
-                        (loop.getNanoTime() - pendingFlushes.remove().dueNanos()) / 1000);
+                long waitNanos = loop.getNanoTime() - pendingFlushes.remove().dueNanos();
+                waitsMicros.recordValue(waitNanos / 1000);
+                maxOldWaitNanos = Math.max(maxOldWaitNanos, startNanos <= oldFeedLimitNanos ? waitNanos : 0);
             }
             // A seal drops the queued packets of a stream with a pace.
             if (statesPace && isFull && pendingFlushes.isEmpty()) {
@@ -218,7 +234,7 @@ final class ModelledFeeds {
 
         @Override
         public void onAppendFailure(IOException cause) {
-            throw new IllegalStateException("the store used the disk's reserve", cause);
+            throw new IllegalStateException("the store refused a flush", cause);
         }
     }
 }

@@ -2,13 +2,16 @@ package io.leasefs.benchmarks.aging;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leasefs.benchmarks.aging.DensityBenchmark.Period;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Slow feeds write at most 25 MB/s to one modelled hard disk without an SSD, in simulated time. */
+/** Slow feeds write at most 25 MB/s to one modelled hard disk, in simulated time. */
 class ManyOpenReplicasTest {
     private static final Duration START_TIME_TARGET = Duration.ofSeconds(5);
+    private static final double MAX_WAIT_MILLIS = 250;
 
     @Test
     void storeStartsWithinItsTargetAfterCrash() throws IOException {
@@ -35,5 +38,26 @@ class ManyOpenReplicasTest {
                         .runBenchmark()
                         .errors())
                 .isEmpty();
+    }
+
+    @Test
+    void smallSsdJournalAdmitsAllFeedsForWhoseSyncsItLasts() throws IOException {
+        assertThat(runWithSmallSsdJournal(12 << 10)).allSatisfy(period -> {
+            assertThat(period.maxExcessBytesPerSecond()).isZero();
+            assertThat(period.flushWaits().maxMillis()).isLessThan(MAX_WAIT_MILLIS);
+        });
+    }
+
+    @Test
+    void feedsBeyondThatDoNotStallTheOldest() throws IOException {
+        assertThat(runWithSmallSsdJournal(20 << 10))
+                .anyMatch(period -> period.maxExcessBytesPerSecond() > 0)
+                .allSatisfy(period -> assertThat(period.maxOldWaitMillis()).isLessThan(MAX_WAIT_MILLIS));
+    }
+
+    private static List<Period> runWithSmallSsdJournal(int flushBytes) throws IOException {
+        return new DensityBenchmark(1050, flushBytes, Duration.ofMinutes(3), true, 1 << 30, true, 1)
+                .runBenchmark()
+                .periods();
     }
 }

@@ -215,7 +215,7 @@ final class Backlog implements Journal.Client {
                         step.readExtents();
                         store.spareSpace.runWrite(endPosition - startPosition, () -> {
                             replica.createFile();
-                            step.writeExtents(startPosition, endPosition);
+                            step.writeExtents(startPosition, endPosition, isSync);
                         });
                         lastAction.run();
                     }))
@@ -224,7 +224,6 @@ final class Backlog implements Journal.Client {
                             journal.recordDestagingStep(new Journal.DestagingStep(
                                     endPosition - startPosition,
                                     Destager.getStepBytes(journal) / 2,
-                                    replica.getShare().isFeed(),
                                     isSync,
                                     step.submitNanos));
                         }
@@ -309,13 +308,13 @@ final class Backlog implements Journal.Client {
         }
 
         /** Blocks. */
-        void writeExtents(long startPosition, long endPosition) throws IOException {
+        void writeExtents(long startPosition, long endPosition, boolean precedesSync) throws IOException {
             if (startPosition < endPosition) {
                 List<ByteBuffer> sources =
                         buffers.stream().map(ByteBuf::nioBuffer).toList();
                 requireNonNull(sources.getFirst())
                         .position((int) (startPosition - extents.getFirst().position()));
-                replica.file.writeBytes(startPosition, endPosition, sources);
+                replica.file.writeBytes(startPosition, endPosition, sources, precedesSync);
             }
         }
 

@@ -15,6 +15,9 @@ final class ReplicaFile {
     /** A shorter write costs less in the page cache, where its sync finds it. */
     private static final int MIN_UNCACHED_BYTES = 256 << 10;
 
+    /** Before a sync, an uncached write costs a hard disk one more seek, in which it transfers half of these bytes. */
+    private static final int MIN_UNCACHED_BYTES_BEFORE_SYNC = 2 << 20;
+
     private final InventoryDisk disk;
 
     /** Changes under this object's monitor, so that no open falls within a rename. */
@@ -95,12 +98,15 @@ final class ReplicaFile {
     /**
      * Writes without a sync. Whole blocks bypass the page cache, so that the disk works within this call, and not when the kernel
      * decides to write back.
+     *
+     * @param precedesSync whether the same task syncs the file next
      */
-    void writeBytes(long position, long endPosition, List<ByteBuffer> sources) throws IOException {
+    void writeBytes(long position, long endPosition, List<ByteBuffer> sources, boolean precedesSync)
+            throws IOException {
         long blockStart = Math.ceilDiv(position, Disk.BLOCK_BYTES) * Disk.BLOCK_BYTES;
         long blockEnd = endPosition / Disk.BLOCK_BYTES * Disk.BLOCK_BYTES;
         try (DiskFile file = openFile()) {
-            if (blockEnd - blockStart < MIN_UNCACHED_BYTES) {
+            if (blockEnd - blockStart < (precedesSync ? MIN_UNCACHED_BYTES_BEFORE_SYNC : MIN_UNCACHED_BYTES)) {
                 file.writeBytes(position, takeBytes(sources, endPosition - position));
                 return;
             }

@@ -555,7 +555,7 @@ final class UnsealedReplicaFile extends AbstractUnsealedReplica {
         boolean needsSync = unsyncedCopyBytes >= getMaxUnsyncedCopyBytes();
         unsyncedCopyBytes = needsSync ? 0 : unsyncedCopyBytes;
         return DiskTasks.submitAction(store.attachedDisk.backgroundExecutor(), store.loop, () -> {
-            file.writeBytes(position, position + byteCount, packets);
+            file.writeBytes(position, position + byteCount, packets, false);
             if (needsSync) {
                 file.syncFile();
             }

@@ -10,7 +10,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
  * wait for their own sync, and files that are written in one piece, are therefore not delayed.
  *
  * <p>Consecutive syncs take most of a hard disk's time. A journal on that disk therefore also pauses between them while it is filling up,
- * so that destaging can catch up.
+ * or while destaging falls behind many streams, whose syncs never leave a gap.
  */
 final class CommitPacer {
     private static final long PERIOD_NANOS = 1_000_000_000;
@@ -20,6 +20,10 @@ final class CommitPacer {
 
     private static final double MIN_PAUSE_FILL = 0.64;
     private static final double MAX_PAUSE_FILL = 0.8;
+
+    /** Pauses of up to 50 ms leave destaging and reads over half of the disk. See journal/open-replicas.md. */
+    private static final double MAX_SHORTAGE_PRESSURE = 0.5;
+
     private static final int MAX_PAUSE_FACTOR = 4;
     private static final long MAX_PAUSE_NANOS = 100_000_000;
 
@@ -50,9 +54,14 @@ final class CommitPacer {
         }
     }
 
-    /** Records the end of a batch of a journal on the data disk, of which {@code usedFraction} cannot be reused. */
-    void recordLocalBatchEnd(long nowNanos, double usedFraction) {
+    /**
+     * Records the end of a batch of a journal on the data disk, of which {@code usedFraction} cannot be reused.
+     *
+     * @param shortage see {@link RecordQueue#getDestagingShortage}
+     */
+    void recordLocalBatchEnd(long nowNanos, double usedFraction, double shortage) {
         double pressure = Math.clamp((usedFraction - MIN_PAUSE_FILL) / (MAX_PAUSE_FILL - MIN_PAUSE_FILL), 0, 1);
+        pressure = Math.max(pressure, intervalNanos > 0 ? shortage * MAX_SHORTAGE_PRESSURE : 0);
         pauseEndNanos = nowNanos
                 + (long) (pressure * Math.min(MAX_PAUSE_FACTOR * (nowNanos - lastBatchNanos), MAX_PAUSE_NANOS));
     }

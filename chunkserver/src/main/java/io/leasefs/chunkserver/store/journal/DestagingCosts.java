@@ -53,8 +53,6 @@ final class DestagingCosts {
     private final Samples stepNanos = new Samples(Duration.ofMillis(27).toNanos());
     private double peakBytesPerSecond;
     private long peakNanos;
-    private long shortStepBytes;
-    private double shortStepNanos;
     private long lastStepEndNanos;
     private long busyStartNanos;
     private long behindEndNanos;
@@ -65,7 +63,10 @@ final class DestagingCosts {
         behindEndNanos = nowNanos;
     }
 
-    /** A short step counts for the rate only if it is a feed's, because the seeks of small files say nothing about the capacity for feeds. */
+    /**
+     * Only a long step counts for the rate. The time of short ones, which are all of a similar size, cannot be divided between their bytes
+     * and their syncs.
+     */
     void recordStep(Journal.DestagingStep step, long nowNanos) {
         double durationNanos =
                 (double) Math.max(1, Math.min(nowNanos - step.submitNanos(), nowNanos - lastStepEndNanos));
@@ -78,21 +79,11 @@ final class DestagingCosts {
         lastStepEndNanos = nowNanos;
         stepNanos.addSample(durationNanos);
         // A step with a sync first corrects the estimate of its larger part.
-        boolean isLong = step.byteCount() >= step.sampleBytes();
-        if (isLong) {
+        if (step.byteCount() >= step.sampleBytes()) {
             recordRate(subtractSyncNanos(step, durationNanos) / step.byteCount(), nowNanos);
         }
         if (step.hasSync()) {
             syncNanos.addSample(Math.max(0, durationNanos - step.byteCount() * nanosPerByte.mean));
-        }
-        if (!isLong && step.isFeed()) {
-            shortStepBytes += step.byteCount();
-            shortStepNanos += subtractSyncNanos(step, durationNanos);
-            if (shortStepBytes >= step.sampleBytes()) {
-                recordRate(shortStepNanos / shortStepBytes, nowNanos);
-                shortStepBytes = 0;
-                shortStepNanos = 0;
-            }
         }
     }
 

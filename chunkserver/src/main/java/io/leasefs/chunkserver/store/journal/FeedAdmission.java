@@ -76,6 +76,10 @@ final class FeedAdmission {
                 || (lastFeedNanoTime != null && updateNanos - lastFeedNanoTime < FEED_MEMORY_NANOS);
     }
 
+    boolean exceedsSustainedRate() {
+        return demandBytesPerSecond > forecast.getSustainedBytesPerSecond();
+    }
+
     /** Returns the rate of the feeds that a journal of any size would admit. */
     double getSustainedBytesPerSecond() {
         return Math.min((double) demandBytesPerSecond, costs.estimateFeedBytesPerSecond());

@@ -59,9 +59,9 @@ public final class Journal {
     /**
      * One finished task of destaging.
      *
-     * @param sampleBytes the size of a long step, up to which short ones are summed
+     * @param sampleBytes the size from which a step shows the rate of the disk
      */
-    public record DestagingStep(long byteCount, long sampleBytes, boolean isFeed, boolean hasSync, long submitNanos) {}
+    public record DestagingStep(long byteCount, long sampleBytes, boolean hasSync, long submitNanos) {}
 
     /** A replica that uses the journal. It retains a record in the task in which that record's future completes. */
     public interface Client {

@@ -327,7 +327,10 @@ final class JournalWriter {
                             .build();
                     // A pause after a full batch would limit the rate of the journal itself.
                     if (!isExternal && batchBytes < Journal.MAX_BATCH_BYTES / 2) {
-                        pacer.recordLocalBatchEnd(loop.getNanoTime(), (double) (endAddress - trimAddress) / sizeBytes);
+                        pacer.recordLocalBatchEnd(
+                                loop.getNanoTime(),
+                                (double) (endAddress - trimAddress) / sizeBytes,
+                                dataRequests.getDestagingShortage());
                     }
                     Request summary = summaries.recordBatch(encodedTable, endAddress, hasData);
                     if (summary != null) {

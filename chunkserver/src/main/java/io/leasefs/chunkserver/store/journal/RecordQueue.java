@@ -144,6 +144,11 @@ final class RecordQueue {
         return removed;
     }
 
+    /** Returns 0 while destaging keeps up with the feeds, and up to 1 as it falls behind them or admission would slow one. */
+    double getDestagingShortage() {
+        return admission.exceedsSustainedRate() ? 1 : forecast.getBacklogPressure();
+    }
+
     /** Returns whether the last {@link #fillBatch} has left a record for lack of space in the journal. */
     boolean lacksSpace() {
         return lacksSpace;

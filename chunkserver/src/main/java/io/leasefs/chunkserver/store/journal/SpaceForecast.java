@@ -40,6 +40,7 @@ final class SpaceForecast {
     private double maxBytesPerSecond = Double.POSITIVE_INFINITY;
     private long dueAddress;
     private long overdueBytes;
+    private long overdueFeedBytes;
     private long bulkStepBytes;
     private long freeBytes;
 
@@ -61,6 +62,7 @@ final class SpaceForecast {
         feedBytesPerSecond = newFeedBytesPerSecond;
         dueAddress = 0;
         overdueBytes = 0;
+        overdueFeedBytes = 0;
         spareSeconds = costs.estimateWriteSeconds(usableBytes / MAX_OVERDUE_DIVISOR);
         maxBytesPerSecond = Double.POSITIVE_INFINITY;
         spareBytes = usableBytes;
@@ -76,6 +78,7 @@ final class SpaceForecast {
             double releaseSeconds = queueSeconds + CONCURRENT_STEP_COUNT * ownSeconds;
             queueSeconds += ownSeconds;
             overdueBytes += retention.overdueBytes();
+            overdueFeedBytes += retention.isBulk() ? 0 : retention.overdueBytes();
             long headroomBytes = retention.address() + usableBytes - endAddress;
             if (headroomBytes < SYNC_MARGIN * feedBytesPerSecond * releaseSeconds) {
                 dueAddress = retention.address() + 1;
@@ -99,6 +102,11 @@ final class SpaceForecast {
     double getSustainedBytesPerSecond() {
         double excessBytes = Math.max(0, overdueBytes - usableBytes / MAX_OVERDUE_DIVISOR);
         return Math.max(MIN_SUSTAINED_FRACTION, 1 - 2 * excessBytes / usableBytes) * costs.estimateFeedBytesPerSecond();
+    }
+
+    /** Returns a value from 0 to 1 that grows with the whole steps of feeds that wait, and is 1 while a replica is due. */
+    double getBacklogPressure() {
+        return dueAddress > 0 ? 1 : Math.min(1, (double) overdueFeedBytes * MAX_OVERDUE_DIVISOR / usableBytes);
     }
 
     /** Returns the highest rate of feeds for which the space lasts. */
