@@ -32,6 +32,8 @@ import java.util.stream.Stream;
  * chunk is deleted unless three others are confirmed in this term.
  */
 final class ChunkReconciler {
+    private static final long SEAL_DURATION_NANOS = 1_000_000_000;
+
     private final LeaderScope scope;
     private final BooleanSupplier isViewComplete;
     private final RepairQueue queue;
@@ -178,7 +180,7 @@ final class ChunkReconciler {
 
     private void sealReplicas(ChunkId chunkId, SealedChunkState chunk) {
         List<ReportStream> unreportedHolders = ChunkHolders.listUnreportedHolders(scope.replicas(), chunkId);
-        boolean isDeferred = canDeferSeals(chunk, unreportedHolders);
+        boolean isDeferred = canDeferSeals(chunkId, chunk, unreportedHolders);
         if (!isDeferred) {
             unreportedHolders.stream().filter(ReportStream::isResponsive).forEach(scope.commands()::sendPosition);
         }
@@ -198,9 +200,14 @@ final class ChunkReconciler {
      * A copy needs a sealed source, so the seals are urgent unless three responsive servers hold the chunk as its writer left it. So is a
      * seal that cuts bytes, because it relies on other replicas that exist now. A small cluster has no need to defer a seal of stored bytes.
      */
-    private boolean canDeferSeals(SealedChunkState chunk, List<ReportStream> unreportedHolders) {
+    private boolean canDeferSeals(ChunkId chunkId, SealedChunkState chunk, List<ReportStream> unreportedHolders) {
         if (chunk.requiredCount == 0) {
             return true;
+        }
+        // The first report, the seal and its report each wait for a heartbeat. After that, repair soon gives up on the replica.
+        RepairQueue.Entry entry = queue.findEntry(chunkId);
+        if (entry != null && scope.getNanos() - entry.queuedNanos > 3 * scope.directory().getTiming().getInterval().toNanos() + SEAL_DURATION_NANOS) {
+            return false;
         }
         Stream<ReportStream> unsealedHolders = chunk.expectedReplicas.stream().map(TrackedReplica::stream);
         return scope.getAddedHeartbeatNanos() > 0

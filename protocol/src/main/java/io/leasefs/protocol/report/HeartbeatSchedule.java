@@ -51,13 +51,14 @@ public final class HeartbeatSchedule {
         return Math.max(TICK_MILLIS, Math.min(intervalMillis, MAX_INTERVAL_MILLIS));
     }
 
-    /** Returns whether {@code replica} shows a step of a replica's normal life cycle, and no fault, fence or displacement. */
+    /** Returns whether {@code replica} has just been created, sealed or deleted, without a fault, a fence or a displacement. */
     public static boolean isRoutine(ReplicaReport replica) {
+        boolean isEmpty = replica.getDurable().equals(Progress.getDefaultInstance());
         return !replica.getIsDamaged()
                 && replica.getDuplicates().getReplicasCount() == 0
                 && switch (replica.getState()) {
-                    case UNSEALED -> replica.getHasWriterVersion();
-                    case STALE -> replica.getDurable().equals(Progress.getDefaultInstance());
+                    case UNSEALED -> isEmpty && replica.getHasWriterVersion();
+                    case STALE -> isEmpty;
                     case SEALED, REMOVED -> true;
                     case CORRUPT, REPLICA_STATE_UNSPECIFIED, UNRECOGNIZED -> false;
                 };

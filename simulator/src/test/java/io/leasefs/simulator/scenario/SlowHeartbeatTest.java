@@ -135,6 +135,21 @@ class SlowHeartbeatTest extends ScenarioFixture {
     }
 
     @Test
+    void replicaOfReturningServerIsSealedAtOnce() throws IOException {
+        Recording recording = startRecording(1000);
+        runForSeconds(3);
+        SimulatedChunkServer server = recording.getPipeline().getLast();
+        server.crashProcess();
+        recording.closeFile();
+        runForSeconds(22);
+
+        server.startProcess();
+        waitForElement(recordDeliveries(HELLO.and(matchSource(server))));
+
+        waitForMillis(() -> cluster.listSealedReplicaHolders(recording.getChunkId(0)).contains(server), 400);
+    }
+
+    @Test
     void takeoverAndViewOfNewLeaderWaitForNoHeartbeat() throws IOException {
         startRecording(1000).getClient().cutPower();
         promoteServer(getFollower());
