@@ -204,9 +204,12 @@ final class ChunkReconciler {
         if (chunk.requiredCount == 0) {
             return true;
         }
-        // The first report, the seal and its report each wait for a heartbeat. After that, repair soon gives up on the replica.
+        // The first report, the seal and its report each wait for a heartbeat. After that, repair soon gives up on the
+        // replica.
         RepairQueue.Entry entry = queue.findEntry(chunkId);
-        if (entry != null && scope.getNanos() - entry.queuedNanos > 3 * scope.directory().getTiming().getInterval().toNanos() + SEAL_DURATION_NANOS) {
+        if (entry != null
+                && scope.getNanos() - entry.queuedNanos
+                        > 3 * scope.directory().getTiming().getInterval().toNanos() + SEAL_DURATION_NANOS) {
             return false;
         }
         Stream<ReportStream> unsealedHolders = chunk.expectedReplicas.stream().map(TrackedReplica::stream);

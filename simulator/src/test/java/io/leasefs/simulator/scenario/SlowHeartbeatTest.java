@@ -146,7 +146,8 @@ class SlowHeartbeatTest extends ScenarioFixture {
         server.startProcess();
         waitForElement(recordDeliveries(HELLO.and(matchSource(server))));
 
-        waitForMillis(() -> cluster.listSealedReplicaHolders(recording.getChunkId(0)).contains(server), 400);
+        waitForMillis(
+                () -> cluster.listSealedReplicaHolders(recording.getChunkId(0)).contains(server), 400);
     }
 
     @Test
