@@ -24,6 +24,8 @@ final class RelayPipe {
         CONNECT,
         /** The body has the messages that one loop iteration has sent, so that they share a packet as they would without a relay. */
         MESSAGES,
+        /** The body is one byte: the seconds. */
+        EXTEND_DELIVERY_TIMEOUT,
         /** The body is empty from the client, and a {@code Failure} from the relay. */
         CLOSE
     }

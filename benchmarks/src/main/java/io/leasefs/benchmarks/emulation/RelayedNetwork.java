@@ -3,6 +3,7 @@ package io.leasefs.benchmarks.emulation;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.SignedBytes;
 import com.google.protobuf.Message;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.runtime.Connection;
@@ -139,6 +140,13 @@ public final class RelayedNetwork implements Network, AutoCloseable {
         @Override
         public boolean detectsUnreachableHost() {
             return Epoll.isAvailable();
+        }
+
+        @Override
+        public void extendDeliveryTimeout(int extraSeconds) {
+            pipe.sendFrame(connectionId, RelayPipe.Kind.EXTEND_DELIVERY_TIMEOUT, new byte[] {
+                SignedBytes.checkedCast(extraSeconds)
+            });
         }
 
         @Override

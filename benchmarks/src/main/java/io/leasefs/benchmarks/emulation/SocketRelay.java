@@ -48,6 +48,8 @@ public final class SocketRelay {
             connectionsById.put(connectionId, openConnection(connectionId, new String(body, UTF_8)));
         } else if (connection != null && kind == RelayPipe.Kind.MESSAGES) {
             RelayPipe.parseMessages(body, MetadataRequest.getDefaultInstance(), connection::send);
+        } else if (connection != null && kind == RelayPipe.Kind.EXTEND_DELIVERY_TIMEOUT) {
+            connection.extendDeliveryTimeout(body[0]);
         } else if (connection != null) {
             connectionsById.remove(connectionId);
             connection.close();

@@ -35,6 +35,9 @@ final class MetadataPeer implements ConnectionListener<MetadataResponse> {
      */
     private static final Duration REACHABLE_SILENCE_TIMEOUT = Duration.ofSeconds(30);
 
+    /** Leaves a writer the time to renew its session on a new connection, with the default lease timeout. */
+    private static final int MAX_EXTRA_DELIVERY_SECONDS = 10;
+
     private static final long MIN_PING_REPEAT_NANOS = Duration.ofMillis(500).toNanos();
     private static final long MAX_PING_REPEAT_NANOS = Duration.ofSeconds(8).toNanos();
 
@@ -72,6 +75,7 @@ final class MetadataPeer implements ConnectionListener<MetadataResponse> {
     private boolean isFollower;
 
     private long requestedPingIntervalNanos;
+    private int extraDeliverySeconds;
     private long connectNanos;
     private long failureNanos;
     private double reconnectDelayFactor;
@@ -173,6 +177,7 @@ final class MetadataPeer implements ConnectionListener<MetadataResponse> {
             connection = null;
         }
         pingCallId = 0;
+        extraDeliverySeconds = 0;
         isConnecting = false;
         isFollower = false;
     }
@@ -220,6 +225,7 @@ final class MetadataPeer implements ConnectionListener<MetadataResponse> {
                 && response.getCallId() != Protocols.MEMBERSHIP_CALL_ID) {
             requestedPingIntervalNanos = Longs.constrainToRange(
                     Duration.ofMillis(response.getPingIntervalMillis()).toNanos(), 0, MAX_PING_REPEAT_NANOS);
+            updateDeliveryTimeout();
         }
         addFallbackAddresses(response.getPipeline());
         addFallbackAddresses(response.getFirstPipeline());
@@ -244,6 +250,16 @@ final class MetadataPeer implements ConnectionListener<MetadataResponse> {
             listener.onPingResponse(this, response);
         } else {
             listener.onCallResponse(this, response);
+        }
+    }
+
+    /** A link that many clients fill can lose every retransmission for seconds, and their new connections would keep it full. */
+    private void updateDeliveryTimeout() {
+        int seconds = (int)
+                Math.min(Duration.ofNanos(2 * requestedPingIntervalNanos).toSeconds(), MAX_EXTRA_DELIVERY_SECONDS);
+        if (connection != null && seconds != extraDeliverySeconds) {
+            extraDeliverySeconds = seconds;
+            connection.extendDeliveryTimeout(seconds);
         }
     }
 

@@ -3,11 +3,13 @@ package io.leasefs.client.metadata;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.runtime.Connection;
 import io.leasefs.protocol.runtime.ConnectionListener;
 import io.leasefs.protocol.runtime.EventLoop;
+import io.leasefs.protocol.runtime.Network;
 import io.leasefs.protocol.security.Token;
 import io.leasefs.protocol.wire.ErrorCode;
 import io.leasefs.protocol.wire.Failure;
@@ -19,6 +21,7 @@ import io.leasefs.testkit.SimulatedNetwork;
 import io.leasefs.testkit.SimulatedProcess;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -35,9 +38,13 @@ class PingIntervalTest {
     private final Server follower = new Server("follower", false);
     private final List<Server> servers = List.of(leader, follower, new Server("other-follower", false));
     private final SimulatedProcess process = network.addHost("client").startProcess();
+    private final List<Object> extraDeliverySeconds = new ArrayList<>();
     private final LeaderChannel channel = new LeaderChannel(
             process.createLoop(),
-            process,
+            Reflection.newProxy(Network.class, (_, method, arguments) -> {
+                Object result = method.invoke(process, arguments);
+                return result instanceof Connection<?> connection ? recordExtensions(connection) : result;
+            }),
             servers.stream().map(server -> server.host.getAddress()).toList(),
             Token.NONE);
 
@@ -110,6 +117,23 @@ class PingIntervalTest {
 
         assertThat(List.of(firstCall, secondCall)).allMatch(CompletableFuture::isDone);
         assertThat(leader.requestCount).isEqualTo(2);
+    }
+
+    @Test
+    void extendsDeliveryTimeoutOfEachConnectionOnce() {
+        startCall();
+        scheduler.runFor(Duration.ofSeconds(1));
+
+        assertThat(extraDeliverySeconds).containsExactly(9, 9, 9);
+    }
+
+    private Connection<?> recordExtensions(Connection<?> connection) {
+        return Reflection.newProxy(Connection.class, (_, method, arguments) -> {
+            if (method.getName().equals("extendDeliveryTimeout")) {
+                extraDeliverySeconds.add(arguments[0]);
+            }
+            return method.invoke(connection, arguments);
+        });
     }
 
     private CompletableFuture<MetadataResponse> startCall() {

@@ -56,6 +56,9 @@ public interface Connection<M> {
         return false;
     }
 
+    /** Adds {@code extraSeconds} to the initial timeout of {@link #detectsUnreachableHost}, once a message has arrived. */
+    default void extendDeliveryTimeout(int extraSeconds) {}
+
     /** Returns a counter that changes whenever input arrives, also a part of a message, or 0 if the transport has none. Thread-safe. */
     default long getInputCounter() {
         return 0;

@@ -10,6 +10,7 @@ import io.grpc.Status;
 import io.leasefs.protocol.runtime.Protocol;
 import io.leasefs.protocol.wire.ErrorCode;
 import java.net.ConnectException;
+import java.util.function.IntConsumer;
 
 /**
  * The connecting end of a control connection. It has its own channel, and so its own socket: no reconnect back-off
@@ -18,6 +19,7 @@ import java.net.ConnectException;
 final class ControlClientConnection<Q extends Message, R extends Message> extends ControlConnection<Q, R> {
     private final ClientCall<byte[], byte[]> call;
     private final Runnable channelCloser;
+    private final IntConsumer timeoutExtender;
     private final boolean hasTls;
 
     private volatile boolean isEstablished;
@@ -29,9 +31,11 @@ final class ControlClientConnection<Q extends Message, R extends Message> extend
             String address,
             ManagedChannel channel,
             boolean hasTls,
+            IntConsumer timeoutExtender,
             Runnable channelCloser) {
         super(loop, protocol.responsePrototype(), address);
         this.channelCloser = channelCloser;
+        this.timeoutExtender = timeoutExtender;
         this.hasTls = hasTls;
         this.call = channel.newCall(
                 MessageBatches.createMethod(protocol.name()),
@@ -46,6 +50,11 @@ final class ControlClientConnection<Q extends Message, R extends Message> extend
     @Override
     public boolean detectsUnreachableHost() {
         return Sockets.supportsDeliveryTimeout();
+    }
+
+    @Override
+    public void extendDeliveryTimeout(int extraSeconds) {
+        timeoutExtender.accept(extraSeconds);
     }
 
     @Override

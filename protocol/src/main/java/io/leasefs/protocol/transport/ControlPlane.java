@@ -32,6 +32,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the gRPC server and channels. Thread-safe. */
@@ -141,18 +143,28 @@ final class ControlPlane implements AutoCloseable {
     <Q extends Message, R extends Message> Connection<Q> connect(
             Protocol<Q, R> protocol, String address, NettyEventLoop loop, ConnectionListener<R> listener) {
         NettyChannelBuilder builder = createChannelBuilder(address, loop.getIoLoop());
-        if (protocol.admitsClients()) {
-            builder.channelFactory(() -> Sockets.delayAcknowledgements(createClientChannel()));
-        }
-        Sockets.setDeliveryTimeout(
-                builder::withOption,
-                protocol.admitsClients() ? CLIENT_DELIVERY_TIMEOUT_MILLIS : NODE_DELIVERY_TIMEOUT_MILLIS);
+        var socket = new AtomicReference<@Nullable SocketChannel>();
+        builder.channelFactory(() -> {
+            SocketChannel newSocket = createClientChannel();
+            socket.set(newSocket);
+            return protocol.admitsClients() ? Sockets.delayAcknowledgements(newSocket) : newSocket;
+        });
+        int timeoutMillis = protocol.admitsClients() ? CLIENT_DELIVERY_TIMEOUT_MILLIS : NODE_DELIVERY_TIMEOUT_MILLIS;
+        Sockets.setDeliveryTimeout(builder::withOption, timeoutMillis);
+        IntConsumer timeoutExtender = extraSeconds -> {
+            // The socket belongs to the calling loop, so it cannot close meanwhile.
+            SocketChannel currentSocket = socket.get();
+            if (currentSocket != null && currentSocket.isActive()) {
+                Sockets.setDeliveryTimeout(currentSocket.config()::setOption, timeoutMillis + 1000 * extraSeconds);
+            }
+        };
         ManagedChannel channel = builder.build();
         channels.add(channel);
-        var connection = new ControlClientConnection<>(loop, protocol, address, channel, security.hasTls(), () -> {
-            channels.remove(channel);
-            channel.shutdownNow();
-        });
+        var connection = new ControlClientConnection<>(
+                loop, protocol, address, channel, security.hasTls(), timeoutExtender, () -> {
+                    channels.remove(channel);
+                    channel.shutdownNow();
+                });
         connection.attachListener(unused -> listener);
         connection.startCall();
         return connection;
