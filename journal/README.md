@@ -62,6 +62,7 @@ describes the code of its time, and some of the commits that it names are not in
 - [chunk-journal](chunk-journal.md): a journal in front of the replica files, on an SSD or on each disk
 - [chunk-server-start](chunk-server-start.md): the JVM's start, and loading millions of replicas
 - [inventory](inventory.md): starting without a listing of the replica files
+- [open-replicas](open-replicas.md): a start with thousands of open replicas, and the limit of slow feeds
 - [disks-without-an-ssd](disks-without-an-ssd.md): flushes, reads, slow feeds and tiny files on one hard disk
 - [disk-scheduler](disk-scheduler.md): one I/O scheduler per disk
 - [disk-health](disk-health.md): slow, hung and offline disks, and readers without a leader
