@@ -187,9 +187,7 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
 
     @Override
     public void onEditLogged(int chunkCount, long latencyNanos) {
-        if (needsReserves) {
-            chunks.announceChunks(chunkCount);
-        }
+        chunks.announceChunks(chunkCount);
         planner.recordLeaderLatency(loop.getNanoTime(), latencyNanos);
     }
 

@@ -2,6 +2,9 @@ package io.leasefs.client.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leasefs.testkit.MessageRule;
+import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.testkit.Envelope;
 import io.leasefs.client.read.AsyncReader;
 import io.leasefs.client.simulation.SimulatedClientFixture;
 import io.leasefs.testkit.SimulatedNode;
@@ -82,6 +85,29 @@ class ReserveCapacityTest extends SimulatedClientFixture {
         pauseMetadataServers();
 
         assertFollowerSeesEveryFlush(writer, follower);
+    }
+
+    @Test
+    void followerLearnsOfChunksThatWereLoggedBeforeFirstFlush() throws IOException {
+        AsyncWriter writer = writerClient.createFile(PATH).getAsyncWriter();
+        writeNext(writer, 1);
+        cluster.runFor(Duration.ofSeconds(1));
+        AsyncReader follower = openFollower();
+        CompletableFuture<Long> visibleLength = follower.waitForData(0);
+        cluster.runFor(Duration.ofSeconds(1));
+        cluster.getNetwork().holdMessages(Envelope.matchMessage(MetadataRequest.class, MetadataRequest::hasListChunks));
+        // The first chunk stays open until the second is logged.
+        MessageRule delay = cluster.getNetwork().holdMessages(matchAcknowledgementTo(writerClient));
+        writeNext(writer, CHUNK_BYTES);
+        CompletableFuture<Long> flush = writer.flush();
+        cluster.waitUntil(() -> cluster.getFile(PATH).chunkCount() > 1);
+        cluster.runFor(Duration.ofMillis(20));
+
+        delay.removeRule();
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(visibleLength).isCompletedWithValue(cluster.waitForResult(flush));
+        cluster.getNetwork().removeRules();
     }
 
     private AsyncReader openFollower() throws IOException {
