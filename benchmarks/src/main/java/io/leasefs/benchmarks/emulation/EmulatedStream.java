@@ -46,6 +46,7 @@ final class EmulatedStream {
     private final ReservePlanner planner;
     private final Consumer<EmulatedStream> changeListener;
     private final long startMillis;
+    private final long startNanos;
 
     /** In index order: the logged chunks, then the created ones, and then those that are being created. */
     private final List<EmulatedChunk> chunks = new ArrayList<>();
@@ -87,6 +88,7 @@ final class EmulatedStream {
         planner = new ReservePlanner(session.getChunkSizeBytes(), loop.getRandom());
         nextCapacityBytes = Math.min(firstCapacityBytes, session.getChunkSizeBytes());
         startMillis = loop.getWallClockMillis();
+        startNanos = loop.getNanoTime();
     }
 
     long getFlushedLength() {
@@ -132,6 +134,11 @@ final class EmulatedStream {
                 allowsOverlap = false;
                 planner.recordLoss(loop.getNanoTime());
             }
+        }
+        if (hasBrokenChunk
+                && chunks.stream().anyMatch(chunk -> !chunk.isRetired)
+                && chunks.stream().allMatch(chunk -> chunk.isRetired || chunk.placement.isStandby())) {
+            planner.recordZoneLoss(loop.getNanoTime());
         }
         planningNanos = hasBrokenChunk ? Long.MIN_VALUE : planningNanos;
         return hasBrokenChunk;
@@ -213,6 +220,9 @@ final class EmulatedStream {
     }
 
     private void commitFlush(EmulatedChunk chunk) {
+        if (flushedLength == 0) {
+            planner.recordRollOver(loop.getNanoTime(), loop.getNanoTime() - startNanos);
+        }
         flushedLength = writtenLength;
         allowsOverlap = true;
         chunk.endOffset = flushedLength;

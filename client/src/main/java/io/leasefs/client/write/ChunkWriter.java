@@ -30,6 +30,9 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
     /** The leader must refuse every allocation for this long, because a server's free space drops briefly while it reclaims some. */
     private static final long NO_SPACE_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
 
+    /** While all feeds are late together, a new chunk for each would add to their wait. So a late flush asks for one only after this time. */
+    private static final long BUSY_CREATION_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+
     private enum Phase {
         WRITING,
         /** The close edit is queued or in flight, and only its result ends the stream. */
@@ -75,6 +78,12 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
 
     private long lastRefusalNanos;
 
+    /** How long the first flush has waited for its chunk, until that flush has ended. */
+    private long firstCreationNanos;
+
+    /** Whether the file has inherited its pipelines, and its first flush has not ended. */
+    private boolean isRollingOver;
+
     private Phase phase = Phase.WRITING;
 
     /** Set when the first flush has ended, so that it does not wait behind the reserves when all feeds roll over at once. */
@@ -91,6 +100,7 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
         this.loop = group.eventLoop;
         this.lease = new WriterLease(session, grant.getLease(), grant.getPacketVersion());
         this.path = path;
+        this.isRollingOver = preferredPipelines.followsRollOver();
         this.paceMeter = new PaceMeter(group.feedHistory, role, grant.getLength());
         this.waitClock = new PauseTolerantClock(loop, TICK_NANOS);
         long chunkSizeBytes = session.getChunkSizeBytes();
@@ -188,6 +198,9 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
     @Override
     public void onEditLogged(int chunkCount, long latencyNanos) {
         chunks.announceChunks(chunkCount);
+        if (isRollingOver && firstCreationNanos == 0 && progressNanos != NEVER) {
+            firstCreationNanos = waitClock.getNanos() - progressNanos;
+        }
         planner.recordLeaderLatency(loop.getNanoTime(), latencyNanos);
     }
 
@@ -222,6 +235,9 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
         creator.recordBreak(chunk, failure);
         creator.queue.recordFailure(loop.getNanoTime(), false);
         planner.recordLoss(loop.getNanoTime());
+        if (chunks.hasOnlyStandbys()) {
+            planner.recordZoneLoss(loop.getNanoTime());
+        }
         // A failed server breaks a chunk of most writers on this loop. Idle ones spread their seals over 1 ms each.
         long spreadNanos = window.isEmpty() ? Math.min(group.getWriterCount(), 1000) * 1_000_000L : 0;
         scheduleWakeUp(loop.getNanoTime() + loop.getRandom().nextLong(spreadNanos + 1));
@@ -253,6 +269,10 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
         }
         needsReserves |= state.hasFlushed()
                 && (window.getFlushedLength() > previousFlushPoint || state.lastFlushPoint() == previousFlushPoint);
+        sender.setMinCreationDelay(
+                planner.isPaused(loop.getNanoTime())
+                        ? BUSY_CREATION_DELAY_NANOS
+                        : Math.min(BUSY_CREATION_DELAY_NANOS, 2 * firstCreationNanos));
         long hedgeDelayNanos = sender.sendPackets(state, hasSpareReserve(), mayGrowChunk(), nowNanos) - nowNanos;
         finishTrace(previousFlushPoint);
         buffer.completeFlushes(window.getFlushedLength());
@@ -290,6 +310,11 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
             WriterChunk winner = flush.flushPoint() > previousFlushPoint ? sender.getFlushWinner() : null;
             FlushTrace trace = tracer.finishTrace(flush.callNanos(), winner, loop.getNanoTime());
             lastFlushTrace = trace;
+            if (isRollingOver) {
+                isRollingOver = false;
+                firstCreationNanos = 0;
+                planner.recordRollOver(loop.getNanoTime(), trace.getTotalNanos());
+            }
             group.slowFlushLog.recordFlush(path, trace, loop.getNanoTime());
         }
     }

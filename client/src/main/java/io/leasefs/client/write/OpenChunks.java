@@ -30,6 +30,12 @@ final class OpenChunks {
         return chunks.stream().filter(WriterChunk::isReserved).toList();
     }
 
+    /** Returns whether a standby is usable and no regular chunk is, as after the loss of a zone. */
+    boolean hasOnlyStandbys() {
+        return countUsableChunks() > 0
+                && chunks.stream().allMatch(chunk -> chunk.isRetired() || chunk.placement.isStandby());
+    }
+
     int countRegularReserves() {
         return (int) chunks.stream()
                 .filter(chunk -> chunk.isReserved() && !chunk.placement.isStandby())

@@ -85,6 +85,7 @@ final class PacketSender {
 
     private long waitStartNanos = NEVER;
     private long progressPosition;
+    private long minCreationDelayNanos;
     private long lastFlushPoint;
     private boolean isBulkStream = true;
 
@@ -123,6 +124,11 @@ final class PacketSender {
     /** Returns whether packets wait for a chunk: there is no active one, or an overdue hedge has found no reserve. */
     boolean needsChunk() {
         return isHedgeOverdue || (receivers.isEmpty() && !window.isEmpty());
+    }
+
+    /** Sets the least wait after which a hedge without a target gets a new chunk. */
+    void setMinCreationDelay(long delayNanos) {
+        minCreationDelayNanos = delayNanos;
     }
 
     @Nullable
@@ -377,8 +383,8 @@ final class PacketSender {
             return hedgeIfLate(hasSpareReserve, nowNanos);
         }
         isHedgeOverdue = nowNanos - startNanos
-                >= health.computeCreationDelayNanos(
-                        delayNanos, isSilent, !chunks.listReserves().isEmpty());
+                >= Math.max(minCreationDelayNanos, health.computeCreationDelayNanos(
+                        delayNanos, isSilent, !chunks.listReserves().isEmpty()));
         if (nowNanos - startNanos >= PipelineHealth.DELAY_FACTOR * longDelayNanos) {
             // In a small cluster every pipeline may have an old suspect.
             group.suspects.forgetSuspects(nowNanos - startNanos);

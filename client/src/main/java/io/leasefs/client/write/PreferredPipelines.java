@@ -12,11 +12,17 @@ final class PreferredPipelines {
     private static final long MAX_ALLOCATION_AGE_NANOS = Duration.ofSeconds(1).toNanos();
 
     private final Iterator<List<Long>> memberIdLists;
+    private final boolean followsRollOver;
     private Pipeline allocatedPipeline = Pipeline.getDefaultInstance();
     private long allocationNanos;
 
     PreferredPipelines(List<List<Long>> memberIdLists) {
         this.memberIdLists = memberIdLists.iterator();
+        this.followsRollOver = !memberIdLists.isEmpty();
+    }
+
+    boolean followsRollOver() {
+        return followsRollOver;
     }
 
     /** Returns the members for the next allocation, or none. */

@@ -50,6 +50,12 @@ public final class ReservePlanner {
 
     private static final int POSTPONEMENT_PER_LEADER_LATENCY = 30;
 
+    /** A first flush on inherited connections takes this long only while the chunk servers have a backlog. */
+    private static final long BUSY_SERVERS_NANOS = Duration.ofMillis(150).toNanos();
+
+    private static final long MIN_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long MAX_PAUSE_NANOS = Duration.ofSeconds(6).toNanos();
+
     /** A weakness must last for 1 to 3 times this before the writer seeks an alternative, and again after a refusal. */
     private static final long ALTERNATIVE_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -178,11 +184,13 @@ public final class ReservePlanner {
     }
 
     /**
-     * Records a hedge to a standby. Every feed then loses all its reserves, and deleting and replacing them would delay the hedges of the
-     * feeds whose next flush is still to come. So for 1 to 3 s only packets that wait get a chunk.
+     * Records that only standbys are left. Every feed then loses all its reserves, and deleting and replacing them would delay the hedges of the
+     * feeds whose next flush is still to come. So for 1 to 6 s only packets that wait get a chunk.
      */
     public void recordZoneLoss(long nowNanos) {
-        resumeNanos = nowNanos + drawDelayNanos();
+        if (!isPaused(nowNanos)) {
+            resumeNanos = nowNanos + random.nextLong(MIN_PAUSE_NANOS, MAX_PAUSE_NANOS);
+        }
     }
 
     /** Records how long an edit took. Reserves then leave a busy leader to the feeds whose packets wait, for a random time in proportion. */
@@ -190,6 +198,13 @@ public final class ReservePlanner {
         if (latencyNanos > BUSY_LEADER_NANOS) {
             leaderBusyEndNanos = nowNanos
                     + random.nextLong(Math.min(POSTPONEMENT_PER_LEADER_LATENCY * latencyNanos, MAX_POSTPONEMENT_NANOS));
+        }
+    }
+
+    /** Records how long the first flush after a roll-over took. Reserves then leave busy chunk servers to the other feeds' first flushes. */
+    public void recordRollOver(long nowNanos, long latencyNanos) {
+        if (latencyNanos > BUSY_SERVERS_NANOS) {
+            leaderBusyEndNanos = Math.max(leaderBusyEndNanos, nowNanos + random.nextLong(MIN_PAUSE_NANOS, MAX_POSTPONEMENT_NANOS));
         }
     }
 
@@ -204,7 +219,11 @@ public final class ReservePlanner {
     }
 
     public Decision decideCreation(State state, long nowNanos) {
-        if (isPaused(nowNanos) && state.uncoveredBytes < 0 && !state.isUrgent && !state.awaitsReserves) {
+        if (isPaused(nowNanos)
+                && !state.chunks.isEmpty()
+                && state.uncoveredBytes <= state.chunks.stream().filter(Chunk::isReserved).count() * chunkSizeBytes
+                && !state.isUrgent
+                && !state.awaitsReserves) {
             return new Decision(Action.NONE, resumeNanos);
         }
         int reserveCount =

@@ -2,6 +2,9 @@ package io.leasefs.client.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.testkit.Envelope;
+import org.junit.jupiter.api.Test;
 import io.leasefs.client.simulation.SimulatedClientFixture;
 import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.testkit.SimulatedNode;
@@ -44,13 +47,7 @@ class DomainLossWriterTest {
     })
     void everyFeedContinuesInItsReserves(long seed, int zoneCount, String domain, int ageSeconds, boolean isPaused)
             throws IOException {
-        cluster = SimulatedCluster.startCluster(
-                seed,
-                ClusterOptions.DEFAULT.withServerCounts(3, 48).withLayout(1, 12).withZoneCount(zoneCount));
-        for (int index = 0; index < FEED_COUNT; index++) {
-            writers.add(cluster.createClient().createFile("/feed-" + index).getAsyncWriter());
-            flushes.add(CompletableFuture.completedFuture(0L));
-        }
+        startFeeds(seed, zoneCount);
         recordFeeds(ageSeconds, _ -> {});
         List<SimulatedChunkServer> servers = cluster.getChunkServers().stream()
                 .filter(server -> (server.getFailureDomain() + "/").startsWith(domain + "/"))
@@ -70,6 +67,41 @@ class DomainLossWriterTest {
         assertThat(waitingWriters.size())
                 .as("feeds that have waited for a new chunk")
                 .isZero();
+    }
+
+    @Test
+    void feedsOnSlowStandbysAllocateNothingJustAfterZoneIsKilled() throws IOException {
+        startFeeds(1, 3);
+        recordFeeds(10, _ -> {});
+        var allocations = new ArrayList<Envelope>();
+        cluster.getNetwork().observeSends(envelope -> {
+            if (envelope.message() instanceof MetadataRequest request && request.hasAllocate()) {
+                allocations.add(envelope);
+            }
+        });
+        for (SimulatedChunkServer server : cluster.getChunkServers()) {
+            if (server.getZone().equals("zone-1")) {
+                server.crashProcess();
+            } else {
+                server.getDisks().forEach(disk -> disk.stallFor(Duration.ofMillis(600)));
+            }
+        }
+
+        recordFeeds(1, _ -> {});
+
+        assertThat(allocations.size()).as("allocations").isLessThan(FEED_COUNT / 4);
+        cluster.runFor(Duration.ofMillis(100));
+        assertThat(flushes).allSatisfy(flush -> assertThat(flush).isCompleted());
+    }
+
+    private void startFeeds(long seed, int zoneCount) throws IOException {
+        cluster = SimulatedCluster.startCluster(
+                seed,
+                ClusterOptions.DEFAULT.withServerCounts(3, 48).withLayout(1, 12).withZoneCount(zoneCount));
+        for (int index = 0; index < FEED_COUNT; index++) {
+            writers.add(cluster.createClient().createFile("/feed-" + index).getAsyncWriter());
+            flushes.add(CompletableFuture.completedFuture(0L));
+        }
     }
 
     private void recordFeeds(int durationSeconds, IntConsumer stepListener) {

@@ -226,6 +226,20 @@ class LargeClusterWriterTest extends SimulatedClientFixture {
     }
 
     @Test
+    void rollOverOnSlowServersLogsOneChunkAndPostponesReserves() throws IOException {
+        cluster.waitForResult(writer.close());
+        cluster.getChunkServers().forEach(server -> server.getDisks()
+                .forEach(disk -> disk.setLatency(Duration.ofMillis(250), Duration.ofMillis(251))));
+
+        flushNext(writerClient.createFile("/next").getAsyncWriter(), 1000);
+        cluster.runFor(Duration.ofMillis(900));
+
+        assertThat(cluster.getFile("/next").chunkCount()).isOne();
+        cluster.runFor(Duration.ofSeconds(10));
+        assertThat(cluster.getFile("/next").getOpenChunks()).hasSizeGreaterThanOrEqualTo(3);
+    }
+
+    @Test
     void fileThatIsWrittenLateReplacesItsFirstPipeline() throws IOException {
         SimulatedChunkServer inheritedTail = getMembers(2).getLast();
         cluster.waitForResult(writer.close());
