@@ -55,6 +55,18 @@ The time fell from the earlier 30 to 41 s through the changes to reports, renewa
 | three zones, one cut off | 150; 150 | 174; 177 | 1,127; 905 | 4,894; 3,516 |
 | three zones, server paused | 126; 123 | 172; 156 | 647; 968 | 2,063; 1,406 |
 
+## Saturated chunk servers
+
+On 72 real servers, twelve to four cores, with 259 feeds and TLS, the leader was idle and the chunk servers' cores were the limit. An inline roll-over's first flush took 1.8 s at the median and 5.9 s at worst,
+and that after a killed zone 0.7 and 2.7 s. Most of those flushes were waiting for a creation. The next files were opened ahead during that roll-over, with six chunks each.
+
+- The pause after the loss of a zone began only with a hedge, and a killed zone breaks pipelines. It now begins when only standbys are left, and lasts 1 to 6 s in place of 1 to 3.
+  Meanwhile a late flush asks for a new chunk only after 1 s. With disks stalled for 600 ms, 40 simulated feeds made 103 allocations in the first second, and now fewer than 10.
+- After a roll-over whose first flush took over 150 ms, reserves wait for 1 to 8 s. That flush asks for a second chunk only after twice the time that the first took, at most 1 s.
+- A fixed delay for every roll-over was rejected, because an idle cluster's feeds would lack their reserves for nothing. Quadrupling the timeout of a creation with a silent member was tried and dropped unmeasured.
+
+The simulator has no cost of CPU, so it does not show what these gain in flush waits.
+
 ## What assumed the chunk size
 
 `chunk.size` could already be 1 GiB, and can change while files exist. So offsets, the replica index, seals, readers and the timeouts of copies take any chunk up to that, and no stored format changed.

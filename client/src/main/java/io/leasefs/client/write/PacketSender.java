@@ -383,8 +383,10 @@ final class PacketSender {
             return hedgeIfLate(hasSpareReserve, nowNanos);
         }
         isHedgeOverdue = nowNanos - startNanos
-                >= Math.max(minCreationDelayNanos, health.computeCreationDelayNanos(
-                        delayNanos, isSilent, !chunks.listReserves().isEmpty()));
+                >= Math.max(
+                        minCreationDelayNanos,
+                        health.computeCreationDelayNanos(
+                                delayNanos, isSilent, !chunks.listReserves().isEmpty()));
         if (nowNanos - startNanos >= PipelineHealth.DELAY_FACTOR * longDelayNanos) {
             // In a small cluster every pipeline may have an old suspect.
             group.suspects.forgetSuspects(nowNanos - startNanos);

@@ -204,7 +204,8 @@ public final class ReservePlanner {
     /** Records how long the first flush after a roll-over took. Reserves then leave busy chunk servers to the other feeds' first flushes. */
     public void recordRollOver(long nowNanos, long latencyNanos) {
         if (latencyNanos > BUSY_SERVERS_NANOS) {
-            leaderBusyEndNanos = Math.max(leaderBusyEndNanos, nowNanos + random.nextLong(MIN_PAUSE_NANOS, MAX_POSTPONEMENT_NANOS));
+            leaderBusyEndNanos =
+                    Math.max(leaderBusyEndNanos, nowNanos + random.nextLong(MIN_PAUSE_NANOS, MAX_POSTPONEMENT_NANOS));
         }
     }
 
@@ -221,7 +222,8 @@ public final class ReservePlanner {
     public Decision decideCreation(State state, long nowNanos) {
         if (isPaused(nowNanos)
                 && !state.chunks.isEmpty()
-                && state.uncoveredBytes <= state.chunks.stream().filter(Chunk::isReserved).count() * chunkSizeBytes
+                && state.uncoveredBytes
+                        <= state.chunks.stream().filter(Chunk::isReserved).count() * chunkSizeBytes
                 && !state.isUrgent
                 && !state.awaitsReserves) {
             return new Decision(Action.NONE, resumeNanos);

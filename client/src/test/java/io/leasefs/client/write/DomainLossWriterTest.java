@@ -2,11 +2,10 @@ package io.leasefs.client.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leasefs.protocol.wire.MetadataRequest;
-import io.leasefs.testkit.Envelope;
-import org.junit.jupiter.api.Test;
 import io.leasefs.client.simulation.SimulatedClientFixture;
 import io.leasefs.client.simulation.SimulatedCluster;
+import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.testkit.Envelope;
 import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.servers.ClusterOptions;
 import io.leasefs.testkit.servers.SimulatedChunkServer;
@@ -19,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

@@ -228,8 +228,9 @@ class LargeClusterWriterTest extends SimulatedClientFixture {
     @Test
     void rollOverOnSlowServersLogsOneChunkAndPostponesReserves() throws IOException {
         cluster.waitForResult(writer.close());
-        cluster.getChunkServers().forEach(server -> server.getDisks()
-                .forEach(disk -> disk.setLatency(Duration.ofMillis(250), Duration.ofMillis(251))));
+        cluster.getChunkServers()
+                .forEach(server -> server.getDisks()
+                        .forEach(disk -> disk.setLatency(Duration.ofMillis(250), Duration.ofMillis(251))));
 
         flushNext(writerClient.createFile("/next").getAsyncWriter(), 1000);
         cluster.runFor(Duration.ofMillis(900));

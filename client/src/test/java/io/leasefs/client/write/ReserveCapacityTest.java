@@ -2,11 +2,11 @@ package io.leasefs.client.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leasefs.testkit.MessageRule;
-import io.leasefs.protocol.wire.MetadataRequest;
-import io.leasefs.testkit.Envelope;
 import io.leasefs.client.read.AsyncReader;
 import io.leasefs.client.simulation.SimulatedClientFixture;
+import io.leasefs.protocol.wire.MetadataRequest;
+import io.leasefs.testkit.Envelope;
+import io.leasefs.testkit.MessageRule;
 import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.servers.ClusterOptions;
 import java.io.IOException;
