@@ -9,7 +9,6 @@ import static io.leasefs.simulator.scenario.Messages.matchSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.metadata.wire.Edit;
-import io.leasefs.protocol.Protocols;
 import io.leasefs.protocol.wire.AdminRequest;
 import io.leasefs.protocol.wire.ChunkServerStatus;
 import io.leasefs.protocol.wire.EditRequest;
@@ -33,8 +32,6 @@ import org.junit.jupiter.api.Test;
 
 /** Six servers use the heartbeat interval of the largest clusters. Whatever somebody waits for must not wait for a heartbeat. */
 class SlowHeartbeatTest extends ScenarioFixture {
-    private static final Duration INTERVAL = Protocols.MAX_REPORT_HEARTBEAT_INTERVAL;
-
     @BeforeEach
     void startSlowCluster() {
         startCluster(ClusterOptions.DEFAULT.withSettings(
@@ -107,7 +104,8 @@ class SlowHeartbeatTest extends ScenarioFixture {
     void confirmsDecommissionWithinOneTick() throws IOException {
         SimulatedChunkServer server = cluster.getChunkServers().getFirst();
         List<Envelope> confirmations = recordDeliveries(
-                matchReport(report -> report.getHeartbeat().getUsage().getDecommissionId() != 0));
+                matchReport(report -> report.getHeartbeat().getUsage().getDecommissionId() != 0)
+                        .and(matchDestination(cluster.waitForLeader())));
         waitForHeartbeat(server);
 
         runAdminCommand(AdminRequest.newBuilder()
@@ -171,12 +169,13 @@ class SlowHeartbeatTest extends ScenarioFixture {
                 cluster.getMetadataServers().stream()
                         .map(SimulatedNode::getHost)
                         .toList());
+        SimulatedChunkServer head = recording.getPipeline().getFirst();
         List<MetadataResponse> expiries = recordEdits(Edit::hasEndSessionId);
 
-        // Most flushes fall into a tick without a heartbeat.
+        // Each flush falls into a tick without a heartbeat.
         for (int count = 0; count < 10; count++) {
             recording.flushBytes(10);
-            cluster.runFor(INTERVAL);
+            waitForHeartbeat(head);
         }
 
         assertThat(expiries).isEmpty();
