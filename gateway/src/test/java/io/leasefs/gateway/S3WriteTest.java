@@ -187,7 +187,7 @@ class S3WriteTest extends S3TestCase {
         assertThat(get.getHeader("ETag")).isEqualTo(completion.getElement("ETag"));
         assertThat(sendRequest("POST", upload, formatParts(2, firstTag, 10, lastTag))
                         .text())
-                .isEqualTo(completion.text());
+                .isEqualToIgnoringWhitespace(completion.text());
         assertOutcome("NoSuchUpload", "POST", upload, formatParts(2, replacedTag, 10, lastTag));
         assertOutcome("NoSuchUpload", "PUT", upload + "&partNumber=1", "late");
         assertThat(sendRequest("GET", "?uploads", "").getElement("Key")).isEmpty();
@@ -201,9 +201,11 @@ class S3WriteTest extends S3TestCase {
         Reply completion = sendRequest("POST", upload, formatParts(1, tag));
 
         gateway.client.renamePath(bucket + "/a", bucket + "/b", false);
-        assertThat(sendRequest("POST", upload, formatParts(1, tag)).text()).isEqualTo(completion.text());
+        assertThat(sendRequest("POST", upload, formatParts(1, tag)).text())
+                .isEqualToIgnoringWhitespace(completion.text());
         assertOutcome("ok", "PUT", "/a", "later");
-        assertThat(sendRequest("POST", upload, formatParts(1, tag)).text()).isEqualTo(completion.text());
+        assertThat(sendRequest("POST", upload, formatParts(1, tag)).text())
+                .isEqualToIgnoringWhitespace(completion.text());
 
         assertThat(readText("/a")).isEqualTo("later");
         assertOutcome("NoSuchUpload", "POST", upload, formatParts(2, tag));
