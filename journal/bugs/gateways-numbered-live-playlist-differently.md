@@ -16,12 +16,14 @@
 
 **Fix.** At each reload a gateway offers the leader its newest 4,096 segments, with a version, under a key that only nodes can derive. The leader keeps the first state of the highest version, and the other gateways adopt it. After a failover the longest history wins. The target duration is part of it, and never falls.
 
+The seeded test then found that a spool's file counted as recorded after a later backward step of the clock in the open file, because steps are counted in the order of file ids. The playlist repeated it and stalled. A closed file with times that the live run has not reached again now precedes the step.
+
 **Cost.** One more call to the leader per reload, with about 12 bytes per segment, and up to 32 MiB of its heap. A leader of release 0.4 ignores the state.
 
-**Tests.** `LivePlaylistTest.numbersSegmentsEqually…`, `keepsTargetDurationAfterLongGroupHasLeftWindow`, and `numbersEachGroupOnceThroughRandomEvents` with restarts and late footage.
+**Tests.** `LivePlaylistTest.numbersSegmentsEqually…`, `keepsTargetDurationAfterLongGroupHasLeftWindow`, `omitsLateFootageAfterClockStep`, and `numbersEachGroupOnceThroughRandomEvents` with restarts and late footage.
 
 **Still open.**
 
 - A new leader has no state until a gateway that knows the playlist reloads it. Another gateway counts anew meanwhile.
 - The target duration still rises when a longer group of pictures arrives. The RFC forbids that, but also a segment above the target, and no new segment for 1.5 targets. A recorder's flush waits for the key frame, and an MP4 fragment cannot be divided, so smaller segments would still come too late. A constant of 10 s would put players that start three targets from the end 30 s behind. Neither was built.
-- A spool's file counts as recorded after a later backward step of the clock in the open file, because steps are counted in the order of file ids. Modification times do not settle that, since a recovery can close a file after its successor.
+- Once that feed has stopped, a clip has the spool's file after the step. Modification times do not settle their order, since a recovery can close a file after its successor.

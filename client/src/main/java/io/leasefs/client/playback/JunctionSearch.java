@@ -81,7 +81,7 @@ final class JunctionSearch {
     }
 
     /**
-     * Finds the junction with a recorder whose clock is further ahead than {@link #MAX_LATENESS_MILLIS}. Its first key frame is among the
+     * Finds the junction with a recorder whose clock is too far ahead for {@link #findJunction}. Its first key frame is among the
      * last ones of its predecessor, and is neither the start of a replayed file nor part of a loop. The junction is their last common key
      * frame, so that the predecessor keeps the frames of its times.
      *
@@ -91,46 +91,53 @@ final class JunctionSearch {
     static CompletableFuture<Optional<Junction>> findLateJunction(
             Run run, long streamEndMillis, List<Run> earlierRuns) {
         long endMillis = earlierRuns.get(0).endMillis();
-        if (!run.isDiscontinuity()
-                || run.reference() != null
-                || run.startMillis() > endMillis + MAX_CLOCK_SKEW_MILLIS) {
+        if (!run.isDiscontinuity() || run.reference() != null || run.startMillis() > endMillis + MAX_CLOCK_SKEW_MILLIS) {
             return completedFuture(Optional.empty());
         }
-        return listAnchors(run, run.getStart())
-                .thenCompose(anchors -> findFirstResult(
-                                anchors,
-                                anchor -> findFirstResult(
-                                        earlierRuns,
-                                        earlier -> searchRange(
-                                                earlier, endMillis - MAX_EARLINESS_MILLIS, endMillis, anchor)))
-                        .thenCompose(found -> {
-                            Junction first = found.orElse(null);
-                            if (first == null || startsStream(first)) {
-                                return completedFuture(Optional.empty());
-                            }
-                            Anchor anchor = anchors.stream()
-                                    .filter(candidate -> candidate.cut.offset() == first.start.offset()
-                                            && candidate.cut.hasLeadingFrames() == first.start.hasLeadingFrames())
-                                    .findFirst()
-                                    .orElseThrow();
-                            long skewMillis = anchor.cut.timeMillis() - first.end.timeMillis();
-                            if (skewMillis <= MAX_LATENESS_MILLIS || streamEndMillis < endMillis + skewMillis) {
-                                return completedFuture(Optional.empty());
-                            }
-                            return findRecurrence(run, anchor, first, skewMillis)
-                                    .thenCompose(recurrence -> recurrence.isPresent()
-                                            ? completedFuture(Optional.empty())
-                                            : findSkewedJunction(run, endMillis, skewMillis, earlierRuns)
-                                                    .thenApply(last -> last.or(() -> Optional.of(
-                                                            new Junction(first.earlierRun, first.end, anchor.cut)))));
-                        }));
+        return listAnchors(run, run.getStart()).thenCompose(anchors -> findFirstResult(anchors, anchor -> findFirstResult(
+                                earlierRuns,
+                                earlier -> searchRange(earlier, endMillis - MAX_EARLINESS_MILLIS, endMillis, anchor)))
+                .thenCompose(found -> {
+                    Junction first = found.orElse(null);
+                    if (first == null) {
+                        return completedFuture(Optional.empty());
+                    }
+                    Anchor anchor = anchors.stream()
+                            .filter(candidate -> candidate.cut.offset() == first.start.offset()
+                                    && candidate.cut.hasLeadingFrames() == first.start.hasLeadingFrames())
+                            .findFirst()
+                            .orElseThrow();
+                    long skewMillis = anchor.cut.timeMillis() - first.end.timeMillis();
+                    if (skewMillis <= 0 || streamEndMillis < endMillis + skewMillis) {
+                        return completedFuture(Optional.empty());
+                    }
+                    return isReplay(first, anchor.cut.offset() > run.startOffset())
+                            .thenCompose(isReplay -> isReplay ? completedFuture(found) : findRecurrence(run, anchor, first, skewMillis))
+                            .thenCompose(recurrence -> recurrence.isPresent()
+                                    ? completedFuture(Optional.empty())
+                                    : findSkewedJunction(run, endMillis, skewMillis, earlierRuns)
+                                            .thenApply(last -> last.or(() ->
+                                                    Optional.of(new Junction(first.earlierRun, first.end, anchor.cut)))));
+                }));
     }
 
-    private static boolean startsStream(Junction junction) {
+    /** Returns whether the later run starts with the first key frame of the earlier one's stream. A link's limit may have removed that from the run. */
+    private static CompletableFuture<Boolean> isReplay(Junction junction, boolean isSecondKeyFrame) {
         Run run = junction.earlierRun;
-        return run.isDiscontinuity()
-                && run.reference() == null
-                && junction.end.timeMillis() <= run.startMillis() + Run.JOIN_TOLERANCE_MILLIS;
+        if (run.reference() != null || junction.end.timeMillis() > run.startMillis() + Run.JOIN_TOLERANCE_MILLIS) {
+            return completedFuture(false);
+        }
+        return MarkSearch.findKeyFrame(run, run.startOffset())
+                .thenCompose(keyFrame -> startsStream(run, keyFrame.offset() + 1)
+                        .thenCombine(
+                                isSecondKeyFrame ? startsStream(run, keyFrame.offset()) : completedFuture(false),
+                                Boolean::logicalOr));
+    }
+
+    /** Returns whether the last key frame of the file below {@code offset} is the first frame of a stream. */
+    private static CompletableFuture<Boolean> startsStream(Run run, long offset) {
+        return MarkSearch.listMarksFromKeyFrame(run.withRange(new Cut(run.headerOffset(), 0), new Cut(offset, 0)))
+                .thenApply(marks -> !marks.isEmpty() && marks.get(0).time().isDiscontinuity());
     }
 
     /** A still picture has the frame again within two groups, and a loop {@code periodMillis} before or after its two occurrences. */

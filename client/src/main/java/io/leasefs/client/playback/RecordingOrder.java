@@ -6,8 +6,11 @@ import io.leasefs.media.splice.Frame;
 import io.leasefs.media.time.CaptureTimer;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 
@@ -52,6 +55,43 @@ final class RecordingOrder {
             }
         }
         return orderedRuns;
+    }
+
+    /**
+     * A spool's file can have a higher id than a file with a later step of the clock. A closed file cannot be later than the live run, or than
+     * the run in which the clock stepped again. If it has such times, and the clock had them before an earlier step, it is from then.
+     *
+     * @param runs in the order of their recording
+     */
+    static List<Run> moveLateFiles(List<Run> runs) {
+        var endsByStepCount = new TreeMap<Integer, Long>();
+        var lastRunsByStepCount = new HashMap<Integer, Run>();
+        for (int index = 0; index < runs.size(); index++) {
+            Run run = runs.get(index);
+            if (run.isLive()
+                    || (index + 1 < runs.size()
+                            && !startsFile(runs, index + 1)
+                            && runs.get(index + 1).clockStepCount() > run.clockStepCount())) {
+                lastRunsByStepCount.put(run.clockStepCount(), run);
+            }
+        }
+        var movedRuns = new ArrayList<Run>();
+        for (Run run : runs) {
+            Run last = lastRunsByStepCount.get(run.clockStepCount());
+            int stepCount = last == null
+                            || run.file().getEntry().getIsOpen()
+                            || run.startMillis() <= last.startMillis()
+                            || run.endMillis() <= last.endMillis()
+                    ? run.clockStepCount()
+                    : endsByStepCount.headMap(run.clockStepCount(), false).descendingMap().entrySet().stream()
+                            .filter(end -> end.getValue() > run.startMillis())
+                            .map(Map.Entry::getKey)
+                            .findFirst()
+                            .orElse(run.clockStepCount());
+            endsByStepCount.merge(stepCount, run.endMillis(), Math::max);
+            movedRuns.add(run.withClockSteps(stepCount - run.clockStepCount()));
+        }
+        return movedRuns;
     }
 
     /**
@@ -134,7 +174,7 @@ final class RecordingOrder {
                         .thenCompose(junction -> junction.isPresent()
                                 ? CompletableFuture.completedFuture(junction)
                                 : JunctionSearch.findJunctionNearEnd(run, earlier)))
-                .filter(junction -> junction.end().timeMillis() > earlier.startMillis() + Run.JOIN_TOLERANCE_MILLIS
+                .filter(junction -> (earlier.reference() != null || junction.end().timeMillis() > earlier.startMillis() + Run.JOIN_TOLERANCE_MILLIS)
                         && (isReversed || junction.end().timeMillis() > searchedMillis));
     }
 

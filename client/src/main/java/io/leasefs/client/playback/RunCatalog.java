@@ -159,7 +159,7 @@ final class RunCatalog implements AutoCloseable {
                 }
             }
         }
-        List<Run> markedRuns = RecordingOrder.moveFilesOpenedAhead(allRuns).stream()
+        List<Run> markedRuns = RecordingOrder.moveLateFiles(RecordingOrder.moveFilesOpenedAhead(allRuns)).stream()
                 .filter(run -> run.startMillis() <= toMillis && (run.isLive() || run.endMillis() >= fromMillis))
                 .toList();
         return includesEstimates

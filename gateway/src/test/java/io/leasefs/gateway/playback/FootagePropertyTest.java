@@ -37,13 +37,13 @@ class FootagePropertyTest extends FootageTestCase {
     private NumberedStream stream;
     private RandomFeed model;
 
-    /** The first two have a copy of a run that ends with it or starts before it. */
+    /** The seeds above 1,000 have copies of a run that end with it, start before it or have a clock that is ahead. */
     static Stream<Arguments> listSeeds() {
         long firstSeed = Long.getLong("footage.firstSeed", 0);
         return Stream.concat(
                 LongStream.concat(LongStream.of(3018, 4256), LongStream.range(0, 30))
                         .mapToObj(seed -> Arguments.of(seed, false)),
-                LongStream.range(firstSeed, firstSeed + Long.getLong("footage.seedCount", 20))
+                LongStream.concat(LongStream.of(10488, 10496, 13148, 13178, 16278, 16345, 16440, 19324, 19549), LongStream.range(firstSeed, firstSeed + Long.getLong("footage.seedCount", 20)))
                         .mapToObj(seed -> Arguments.of(seed, true)));
     }
 

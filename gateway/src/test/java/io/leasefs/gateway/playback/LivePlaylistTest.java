@@ -21,7 +21,6 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.NavigableMap;
@@ -31,7 +30,6 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -203,7 +201,6 @@ class LivePlaylistTest {
     }
 
     @Test
-    @ExpectedFailure("a file with a higher id counts as recorded after each clock step of an earlier file")
     void omitsLateFootageAfterClockStep() throws Exception {
         Source source = feed.encodeSource(Format.TS, 9, "");
         nowSeconds = 200;
@@ -274,7 +271,7 @@ class LivePlaylistTest {
 
     /** Group {@code n} of the source must keep the number {@code n} through roll-overs, clock steps, deletions, late footage and changes of the gateway. */
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 29, 56})
     void numbersEachGroupOnceThroughRandomEvents(long seed) throws Exception {
         var random = new SplittableRandom(seed);
         Source source = feed.encodeSource(Format.TS, 24, " -s 64x48");
@@ -290,11 +287,8 @@ class LivePlaylistTest {
         double gapSeconds = 0;
         double seconds = 0;
         int fileSecond = 0;
-        int[] events = IntStream.range(0, 12)
-                .map(step -> step == 0 ? -1 : random.nextInt(4))
-                .toArray();
         for (int step = 0; step < 12; step++) {
-            int event = events[step];
+            int event = step == 0 ? -1 : random.nextInt(4);
             if (event == 0) {
                 upload.writer.closeAtEnd();
                 closedPaths.add(upload.filePath);
@@ -310,12 +304,7 @@ class LivePlaylistTest {
                 unlistedPaths.add(closedPaths.remove());
                 gateway.client.deletePath(unlistedPaths.getLast(), false);
             }
-            // omitsLateFootageAfterClockStep has the case of a later step in the open file.
-            if (event == 3
-                    && gapSeconds > 0
-                    && Arrays.stream(events, step, 12)
-                            .takeWhile(next -> next != 0)
-                            .noneMatch(next -> next == 1)) {
+            if (event == 3 && gapSeconds > 0) {
                 unlistedPaths.add(recordFile(lateSource, gapSeconds));
                 gapSeconds = 0;
             }

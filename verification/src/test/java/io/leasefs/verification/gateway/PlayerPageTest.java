@@ -93,6 +93,20 @@ class PlayerPageTest {
     }
 
     @Test
+    void playsAcrossTakeoverInsideFragment() throws Exception {
+        feed.recordFile(feed.encodeSource(Format.MP4, 4, ""), 0);
+        feed.recordFile(feed.encodeSource(Format.MP4, 4, " -vf vflip"), 2.6);
+
+        browser.openUrl(gateway.getFileUrl(feed.path) + "?player#" + TestFeed.START);
+
+        browser.waitForText("#message", "^End of the footage.$");
+        assertThat(browser.getTexts("#clock").getFirst()).matches("2026-03-01 17:30:0[56]");
+        assertThat(browser.evaluateExpression(
+                        "performance.getEntriesByType('resource').map(entry => entry.name).join()"))
+                .contains("?fragment=");
+    }
+
+    @Test
     void playsNextFootageAfterTimeInGapAndSaysSo() throws Exception {
         feed.recordFile(feed.encodeSource(Format.TS, 5, ""), 7200);
 
