@@ -91,34 +91,42 @@ final class JunctionSearch {
     static CompletableFuture<Optional<Junction>> findLateJunction(
             Run run, long streamEndMillis, List<Run> earlierRuns) {
         long endMillis = earlierRuns.get(0).endMillis();
-        if (!run.isDiscontinuity() || run.reference() != null || run.startMillis() > endMillis + MAX_CLOCK_SKEW_MILLIS) {
+        if (!run.isDiscontinuity()
+                || run.reference() != null
+                || run.startMillis() > endMillis + MAX_CLOCK_SKEW_MILLIS) {
             return completedFuture(Optional.empty());
         }
-        return listAnchors(run, run.getStart()).thenCompose(anchors -> findFirstResult(anchors, anchor -> findFirstResult(
-                                earlierRuns,
-                                earlier -> searchRange(earlier, endMillis - MAX_EARLINESS_MILLIS, endMillis, anchor)))
-                .thenCompose(found -> {
-                    Junction first = found.orElse(null);
-                    if (first == null) {
-                        return completedFuture(Optional.empty());
-                    }
-                    Anchor anchor = anchors.stream()
-                            .filter(candidate -> candidate.cut.offset() == first.start.offset()
-                                    && candidate.cut.hasLeadingFrames() == first.start.hasLeadingFrames())
-                            .findFirst()
-                            .orElseThrow();
-                    long skewMillis = anchor.cut.timeMillis() - first.end.timeMillis();
-                    if (skewMillis <= 0 || streamEndMillis < endMillis + skewMillis) {
-                        return completedFuture(Optional.empty());
-                    }
-                    return isReplay(first, anchor.cut.offset() > run.startOffset())
-                            .thenCompose(isReplay -> isReplay ? completedFuture(found) : findRecurrence(run, anchor, first, skewMillis))
-                            .thenCompose(recurrence -> recurrence.isPresent()
-                                    ? completedFuture(Optional.empty())
-                                    : findSkewedJunction(run, endMillis, skewMillis, earlierRuns)
-                                            .thenApply(last -> last.or(() ->
-                                                    Optional.of(new Junction(first.earlierRun, first.end, anchor.cut)))));
-                }));
+        return listAnchors(run, run.getStart())
+                .thenCompose(anchors -> findFirstResult(
+                                anchors,
+                                anchor -> findFirstResult(
+                                        earlierRuns,
+                                        earlier -> searchRange(
+                                                earlier, endMillis - MAX_EARLINESS_MILLIS, endMillis, anchor)))
+                        .thenCompose(found -> {
+                            Junction first = found.orElse(null);
+                            if (first == null) {
+                                return completedFuture(Optional.empty());
+                            }
+                            Anchor anchor = anchors.stream()
+                                    .filter(candidate -> candidate.cut.offset() == first.start.offset()
+                                            && candidate.cut.hasLeadingFrames() == first.start.hasLeadingFrames())
+                                    .findFirst()
+                                    .orElseThrow();
+                            long skewMillis = anchor.cut.timeMillis() - first.end.timeMillis();
+                            if (skewMillis <= 0 || streamEndMillis < endMillis + skewMillis) {
+                                return completedFuture(Optional.empty());
+                            }
+                            return isReplay(first, anchor.cut.offset() > run.startOffset())
+                                    .thenCompose(isReplay -> isReplay
+                                            ? completedFuture(found)
+                                            : findRecurrence(run, anchor, first, skewMillis))
+                                    .thenCompose(recurrence -> recurrence.isPresent()
+                                            ? completedFuture(Optional.empty())
+                                            : findSkewedJunction(run, endMillis, skewMillis, earlierRuns)
+                                                    .thenApply(last -> last.or(() -> Optional.of(
+                                                            new Junction(first.earlierRun, first.end, anchor.cut)))));
+                        }));
     }
 
     /** Returns whether the later run starts with the first key frame of the earlier one's stream. A link's limit may have removed that from the run. */

@@ -174,7 +174,8 @@ final class RecordingOrder {
                         .thenCompose(junction -> junction.isPresent()
                                 ? CompletableFuture.completedFuture(junction)
                                 : JunctionSearch.findJunctionNearEnd(run, earlier)))
-                .filter(junction -> (earlier.reference() != null || junction.end().timeMillis() > earlier.startMillis() + Run.JOIN_TOLERANCE_MILLIS)
+                .filter(junction -> (earlier.reference() != null
+                                || junction.end().timeMillis() > earlier.startMillis() + Run.JOIN_TOLERANCE_MILLIS)
                         && (isReversed || junction.end().timeMillis() > searchedMillis));
     }
 

@@ -43,7 +43,9 @@ class FootagePropertyTest extends FootageTestCase {
         return Stream.concat(
                 LongStream.concat(LongStream.of(3018, 4256), LongStream.range(0, 30))
                         .mapToObj(seed -> Arguments.of(seed, false)),
-                LongStream.concat(LongStream.of(10488, 10496, 13148, 13178, 16278, 16345, 16440, 19324, 19549), LongStream.range(firstSeed, firstSeed + Long.getLong("footage.seedCount", 20)))
+                LongStream.concat(
+                                LongStream.of(10488, 10496, 13148, 13178, 16278, 16345, 16440, 19324, 19549),
+                                LongStream.range(firstSeed, firstSeed + Long.getLong("footage.seedCount", 20)))
                         .mapToObj(seed -> Arguments.of(seed, true)));
     }
 
