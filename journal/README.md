@@ -22,6 +22,7 @@ describes the code of its time, and some of the commits that it names are not in
 - [flush-tail](flush-tail.md): the trace of a flush, the hedge delay with a journal device, and a roll-over against a busy leader
 - [chunk-switch](chunk-switch.md): the earlier writer, which left a late pipeline for good
 - [roll-over](roll-over.md): flush waits when all feeds start a new file
+- [reserves](reserves.md): few reserves and a chunk that grows, against reserves for the highest rate
 - [bulk-writes](bulk-writes.md): the throughput of large writes
 - [flush-cpu](flush-cpu.md): the CPU time of a flush
 - [client-structure](client-structure.md): threads, memory and retries in the client
