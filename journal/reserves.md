@@ -22,10 +22,10 @@ All columns have the slower reports and the fewer renewals of the same release. 
 | 120 s after a roll-over, or a rise in the rate | no | yes, by calculation | yes |
 | open replicas | 177,000 | 1,103,000 | 179,000 |
 | packets/s in; out, steady | 3,140; 1,840 | 3,880; 2,500 | 3,080; 1,790 |
-| packets in per feed's roll-over, above the steady rate | 16, 23\* | 88 | 8.6, 5.8\*, 6.0\* |
+| packets in per feed's roll-over, above the steady rate | 16, 23\* | 88 | 8.6, 5.8\*, 6.0\*, 6.9 |
 | allocations; `add_chunks` per file, besides the allocation in the create | 4.9; 4.2 | not counted | 1; 2 |
-| last first flush, s | 3.8, 7.2\* | 13.2 | 4.4, 5.0, 7.6\*, 5.8\* |
-| last feed with all its reserves, s | 14.7, 22.7\* | 67.5 | 12.5, 13.5, 16.7\*, 14.3\* |
+| last first flush, s | 3.8, 7.2\* | 13.2 | 4.4, 5.0, 7.6\*, 5.8\*, 3.9 |
+| last feed with all its reserves, s | 14.7, 22.7\* | 67.5 | 12.5, 13.5, 16.7\*, 14.3\*, 12.9 |
 | elections | 0 | 0 | 0 |
 
 Each figure is one run, and \* marks those with a load average above 150 on 32 cores. An edit replaces a renewal, which lowers the packets by 1.5 or more in every column.

@@ -6,6 +6,7 @@ import io.leasefs.client.read.AsyncReader;
 import io.leasefs.client.simulation.SimulatedClientFixture;
 import io.leasefs.protocol.wire.MetadataRequest;
 import io.leasefs.testkit.Envelope;
+import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.MessageRule;
 import io.leasefs.testkit.SimulatedNode;
 import io.leasefs.testkit.servers.ClusterOptions;
@@ -108,6 +109,31 @@ class ReserveCapacityTest extends SimulatedClientFixture {
 
         assertThat(visibleLength).isCompletedWithValue(cluster.waitForResult(flush));
         cluster.getNetwork().removeRules();
+    }
+
+    @Test
+    @ExpectedFailure("until its reserves are logged a feed has one chunk, which takes 100 Mbit/s for 85 s")
+    void fastestFeedOutlastsOutageThatFollowsItsFirstFlushAtOnce() throws IOException {
+        AsyncWriter writer = writerClient.createFile(PATH).getAsyncWriter();
+        flushNext(writer, 1000);
+
+        pauseMetadataServers();
+
+        recordFeed(writer, FLUSH_BYTES * 5 / 2, OUTAGE_SECONDS);
+    }
+
+    @Test
+    @ExpectedFailure("the follower of a file without chunks knows no head that could announce the first")
+    void followerOfEmptyFileOutlastsOutageThatFollowsItsFirstChunks() throws IOException {
+        AsyncWriter writer = writerClient.createFile(PATH).getAsyncWriter();
+        AsyncReader follower = openFollower();
+        follower.waitForData(0);
+        cluster.runFor(Duration.ofSeconds(2));
+        cluster.waitForResult(writer.reserveChunks());
+
+        pauseMetadataServers();
+
+        assertFollowerSeesEveryFlush(writer, follower);
     }
 
     private AsyncReader openFollower() throws IOException {
