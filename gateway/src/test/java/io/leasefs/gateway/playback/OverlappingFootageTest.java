@@ -17,6 +17,7 @@ import io.leasefs.gateway.playback.TestFeed.Source;
 import io.leasefs.gateway.playback.TestFeed.Upload;
 import io.leasefs.protocol.DrainNames;
 import io.leasefs.testkit.Clips;
+import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.Programs;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -284,6 +285,27 @@ class OverlappingFootageTest extends FootageTestCase {
         recordIntoOneDirectory(70, 70, "", "");
 
         assertThatThrownBy(() -> feed.footage.openClip(createRange(0, 20))).hasMessageContaining("several feeds");
+    }
+
+    @Test
+    @ExpectedFailure(
+            "a file does not store its feed, so all files of a directory count as those of its only known feed")
+    void refusesTwoCamerasOfWhichOneIsForgotten() throws Exception {
+        recordIntoOneDirectory(8, 8, feed.path + "/a", "");
+
+        assertThatThrownBy(() -> feed.footage.openClip(createRange(0, 20))).hasMessageContaining("several feeds");
+    }
+
+    @Test
+    @ExpectedFailure("no common frame is searched across a gap of over a minute")
+    void hasEachFrameOnceIfClockOfSuccessorIsMinutesAhead() throws Exception {
+        Source source = feed.encodeSource(Format.TS, 6, " -bf 0 -s 64x48");
+        Upload primary = feed.startUpload(source);
+        primary.writeSeconds(0, 4, 0);
+        primary.writer.closeAtEnd();
+        feed.recordFile(feed.remuxSource(source, 2), 300);
+
+        assertThat(decodeClip(0, 600)).isEqualTo(source.frames());
     }
 
     @Test
