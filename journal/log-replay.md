@@ -188,3 +188,24 @@ method above 0.9. The whole process used 107 CPU seconds, or half of its cores. 
 | The image threshold is a 24th of the image and at least 64 MiB, half of what it was | It halves the edits to replay. Its gain is not established: the only start with 63 MB of log had no view after about 21 s, when it was stopped, on a host that withheld CPU time. It doubles the images, to 34 MB/s at 20,000 edits/s, and a follower must download one within 48 s at that rate |
 
 So 20 s are not shown. The next steps are a replay on several threads, or incremental images.
+
+## A restart beside 100,000 feeds
+
+With the halved threshold, a full log of 61 MB and 9,000 writers, a server used 92 to 113 CPU seconds: 26 to 37 in workers, 21 to 24 in gRPC and TLS, 12 in the collector, 10 in compilers and 7 on the loop.
+With 100,000 feeds the leader used 248, because [the slices no longer merged](bugs/late-reports-delayed-complete-view.md).
+
+| Change | Its own gain, in CPU seconds of one profile on a saturated machine |
+|---|---|
+| Batches take the lowest file ids, and each run of files has its own monitor | workers: 29 to 34, from 66. The two were not timed apart |
+| Certificates are sent uncompressed | 0.8 of the handshakes' 4.5 had been spent in zlib |
+| The benchmark no longer polls the whole status | 4.7 of the leader's loop. This was an error of the measurement, and both columns below lack it |
+
+`bench failover --tls --chunks 312000000 --chunk-servers 2500`, reduced to its restart, ran alternately on an idle AMD EPYC virtual machine of 32 cores. Each server had 8, and the emulation the rest. Seconds to the complete view:
+
+| | Before | With the first two changes |
+|---|---|---|
+| `--leases 9000 --full-log` | 27.7, 22.6, 21.3 | 21.2, 19.5, 20.3 |
+| `--leases 100000 --sessions 200` | 41.1, 33.4, 38.6 | 30.3, 33.6, 30.1 |
+
+**What stands in the way.** With 9,000 writers the start is bound by its 150 to 215 CPU seconds on that processor, and no method has a tenth of them. Locations from the server's own disk would remove the 1.9 GB of reports and the merge,
+but need a new stored format. With 100,000 feeds the leader's loop is the limit: 21 CPU seconds, of which 5.5 take the open replicas, 4.7 replay the log and the rest serve the feeds' backlog.
