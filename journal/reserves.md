@@ -74,7 +74,7 @@ The simulator has no cost of CPU, so it does not show what these gain in flush w
 - **A chunk server** enforces the capacity that the writer states, and demanded as much free space. The writer now states the grown capacity, and the chunk size as `expected_bytes`.
   A separate field for the larger limit was rejected: a server of 0.4.0 would end the stream at the chunk size, and the writer would have only three chunks.
   Such a server now demands the grown capacity as free space, so a writer that it refuses falls back to the chunk size.
-- **Quotas and the headroom** act by refusing allocations. Bulk streams and refused streams therefore never grow.
+- **Quotas and the headroom** act by refusing allocations. Refused streams therefore never grow, and bulk streams [only without a leader](bugs/busy-feed-stalled-without-leader.md).
 - **Repair** picks a target that has room for one chunk size. A target without room for a grown chunk refuses the copy, and another is tried.
 
 Real processes, four chunk servers, 64 MiB chunks: a file that was opened ahead took 100 Mbit/s for 120 s with the only metadata server paused, in chunks of 1 GiB and 427 MB.

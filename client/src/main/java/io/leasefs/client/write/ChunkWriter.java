@@ -354,13 +354,14 @@ final class ChunkWriter implements WriterChunk.Listener, ClientLoop.Operation {
 
     /** The leader enforces quotas and the headroom by refusing chunks, so a stream that it has refused keeps to the chunk size. */
     private boolean mayGrowChunk() {
+        boolean isLeaderAbsent = group.metadata.isLeaderAbsent();
         return needsReserves
                 && planner.allowsGrowth(
                         chunks.countRegularReserves(),
-                        group.metadata.isLeaderAbsent(),
+                        isLeaderAbsent,
                         paceMeter.getBufferPriority() == WriteBudget.Priority.RECORDING,
                         loop.getNanoTime())
-                && !paceMeter.lacksLiveSource()
+                && (isLeaderAbsent ? paceMeter.mayHaveLiveSource(loop.getNanoTime()) : !paceMeter.lacksLiveSource())
                 && firstRefusalNanos == NEVER;
     }
 

@@ -108,6 +108,16 @@ final class PaceMeter {
                 && (role.kind() != WriterRole.Kind.VISIBLE_FILE || pacedPeriodCount == 0);
     }
 
+    /** A bulk stream may have a live source too, because a caller whose flushes take as long as its frames is never idle. */
+    boolean mayHaveLiveSource(long nowNanos) {
+        return !lacksLiveSource() || (!isUnpublished() && isWithinFeedRate(nowNanos));
+    }
+
+    private boolean isWithinFeedRate(long nowNanos) {
+        return writtenOffset - startOffset
+                <= (nowNanos - startNanos + MAX_LEAD_NANOS) / 1e9 * Protocols.MAX_FEED_BYTES_PER_SECOND;
+    }
+
     /**
      * Follows each event of the stream.
      *
@@ -122,9 +132,7 @@ final class PaceMeter {
         wasBlocked = blockage != WriteBuffer.Blockage.NONE;
         // Other streams can fill the client's buffer, so a wait for that only counts as busy time.
         isGreedy |= blockage == WriteBuffer.Blockage.STREAM_BUFFER || periodBytes > maxPeriodBytes;
-        isAheadOfAnyFeed = role.kind() == WriterRole.Kind.LIVE_INPUT
-                && writtenOffset - startOffset
-                        > (nowNanos - startNanos + MAX_LEAD_NANOS) / 1e9 * Protocols.MAX_FEED_BYTES_PER_SECOND;
+        isAheadOfAnyFeed = role.kind() == WriterRole.Kind.LIVE_INPUT && !isWithinFeedRate(nowNanos);
         if (predecessor == null && !isMeasured && !isEnded && hasWritten() && mayBeFeed(state)) {
             continueFeed(nowNanos);
         }

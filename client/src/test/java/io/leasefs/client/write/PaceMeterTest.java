@@ -34,6 +34,15 @@ class PaceMeterTest {
         assertThat(describeLoad().getIsBulk()).isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource({"500000, true", "1048576, false"})
+    void busyCallerMayHaveLiveSourceUpToTheFeedRate(int flushBytes, boolean isExpectedLive) {
+        writeBlocks(500, flushBytes, 41, 40);
+
+        assertThat(meter.lacksLiveSource()).isTrue();
+        assertThat(meter.mayHaveLiveSource(nowMillis * 1_000_000)).isEqualTo(isExpectedLive);
+    }
+
     @Test
     void givesGreedyNamedFeedNoRateButNeverHasItRefused() {
         meter = new PaceMeter(history, WriterRole.forNamedFeed("/camera"), 0);
