@@ -76,6 +76,7 @@ describes the code of its time, and some of the commits that it names are not in
 - [packet-format](packet-format.md): packets that prove their framing, the mark of an unproven end, and the finalization of an upgrade
 - [recovery-durability](recovery-durability.md): overlapping chunks, offline disks and damaged replicas
 - [lease-storms](lease-storms.md): 9,000 sessions that survive a pause, or expire together
+- [leader-congestion](leader-congestion.md): a leader whose clients fill its link, and the emulated roll-over against its targets
 - [metadata-bursts](metadata-bursts.md): 100,000 feeds that roll over, or lose a building, at once
 - [rebalancing](rebalancing.md): moving replicas to a new server
 - [zones](zones.md): buildings above racks, and standby chunks
