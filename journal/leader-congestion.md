@@ -34,7 +34,7 @@ These include the changes to [the reports](report-traffic.md) and [the reserves]
 With 9,000 sessions, a feed's edits also replace about one renewal, which the row of its packets does not count. The run of 2.0 s had ended before the kill.
 
 **The killed leader with 9,000 sessions misses its target in four of five runs.** Those four had load averages near or above 150. In the slowest the successor's link stayed below 9,000 packets/s, so the cores were the limit.
-An earlier build took 8.0 s at a load average under 50. Even then little is left: the successor announces itself to 9,000 connections at once, and all of them repeat their calls, so its link
+A sixth run was stopped before its report, and had flushed within 19 s. An earlier build took 8.0 s at a load average under 50. Even then little is left: the successor announces itself to 9,000 connections at once, and all of them repeat their calls, so its link
 is full for about as long as in a whole roll-over. Pacing the announcements was not tried.
 
 ## Telling congestion from a failure
