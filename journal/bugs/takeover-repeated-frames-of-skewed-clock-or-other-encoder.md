@@ -12,4 +12,4 @@
 
 **Tests.** `OverlappingFootageTest.hasEachFrameOnceIfClockOfSuccessorIsAhead`, `changesToOtherEncoderBetweenKeyFramesOfFirst`, `keepsBothPassesOfLoopedSourceAcrossReconnection`, and skews of up to 30 s in `FootagePropertyTest`. Ten of its first 2,450 seeds failed. The search skipped a skew of 1 to 2.5 s that left a gap, and took the start of a link for that of a replayed file. An older mistake lost or repeated frames if the successor was dated before the frames after its predecessor's pause.
 
-**Still open.** Two encoders have nothing in common but their clocks, so a difference of those is repeated or missing. Without the bound of 60 s, a camera that records only motion would have the end of each of its files read twice.
+**Still open.** Two encoders have nothing in common but their clocks, so a difference of those is repeated or missing. Without the bound of 60 s, a camera that records only motion would have the end of each of its files read twice. Later seeds found that a link which ends within the overlap of such a successor repeats its frames, apparently because the shortened successor does not outlast its predecessor. No fix has been tried.

@@ -12,4 +12,4 @@
 
 **Tests.** `DecodableFootageTest.startsTimelineAtFirstKeyFrameOfUpload`, `showsNoFootageForUploadWithoutKeyFrame` and `omitsFramesAfterLostKeyFrameThatIntervalShows`. `FootagePropertyTest` now checks the timeline of every feed.
 
-**Still open.** Files of release 0.4 have one run, and inspecting each stream's start would make a timeline of 10,000 restarts read 20,000 times from disk. A loss within one group, or beside no whole group, has the same headers and timestamps as a pause if its frame numbers continue. Only a decoder could tell them apart, and omitting the frames of a pause would hide good footage. A loss without a pause of 2 s has no mark, so a clip has its frames as stored.
+**Still open.** Files of release 0.4 have one run, and inspecting each stream's start would make a timeline of 10,000 restarts read 20,000 times from disk. A loss within one group, or beside no whole group, has the same headers and timestamps as a pause if its frame numbers continue. Only a decoder could tell them apart, and omitting the frames of a pause would hide good footage. A loss without a pause of 2 s has no mark, so a clip has its frames as stored. Later seeds found that a hidden loss right after a key frame is missed too, which has not been traced.

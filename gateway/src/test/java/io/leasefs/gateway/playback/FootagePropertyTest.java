@@ -10,6 +10,7 @@ import io.leasefs.client.playback.Timeline;
 import io.leasefs.gateway.playback.RandomFeed.Times;
 import io.leasefs.gateway.playback.TestFeed.Format;
 import io.leasefs.protocol.error.NotFoundException;
+import io.leasefs.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -79,6 +81,18 @@ class FootagePropertyTest extends FootageTestCase {
             }
         }
         client.deletePathPermanently(feed.path, true);
+    }
+
+    @Test
+    @ExpectedFailure("a successor whose clock is ahead is no copy of its predecessor if a link's limit ends it first")
+    void givesEachPictureOnceIfLinkEndsInOverlapOfSkewedClocks() throws Exception {
+        givesEachPictureOfRangeOnceAndNothingElse(30436, true);
+    }
+
+    @Test
+    @ExpectedFailure("a loss that starts right after a key frame, and that the frame numbers hide, counts as a pause")
+    void omitsPicturesAfterHiddenLossThatFollowsKeyFrame() throws Exception {
+        givesEachPictureOfRangeOnceAndNothingElse(33486, true);
     }
 
     private void checkTimeline(String context) throws IOException {
