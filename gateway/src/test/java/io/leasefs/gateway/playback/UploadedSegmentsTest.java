@@ -12,6 +12,7 @@ import io.leasefs.gateway.EmbeddedGateways;
 import io.leasefs.http.PauseDetector;
 import io.leasefs.http.ServerClocks;
 import io.leasefs.testkit.Clips;
+import io.leasefs.testkit.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -119,6 +120,17 @@ class UploadedSegmentsTest {
                 .isCloseTo(23, within(0.1));
     }
 
+    @Test
+    @ExpectedFailure("the frames before a file's first key frame are omitted, although the previous file has their references")
+    void keepsFramesOfSegmentsThatStartBetweenKeyFrames() throws Exception {
+        List<byte[]> segments = encodeSegments(25, "-g 75 -bf 0 -hls_flags split_by_time");
+        for (int index = 0; index < 3; index++) {
+            uploadSegment(segments, index, 2 * index + 2);
+        }
+
+        assertThat(feed.decodeFrames(feed.readClip(createRange(0, 20)))).hasSize(150);
+    }
+
     private List<Double> listGapEnds() throws IOException {
         return feed.footage.getTimeline(TimeRange.ALL).gaps().stream()
                 .map(gap -> getSeconds(gap.end()))
@@ -126,9 +138,13 @@ class UploadedSegmentsTest {
     }
 
     private List<byte[]> encodeSegments(int frameRate) throws Exception {
+        return encodeSegments(frameRate, "-g " + 2 * frameRate);
+    }
+
+    private List<byte[]> encodeSegments(int frameRate, String options) throws Exception {
         Clips.runFfmpeg(
-                "-f lavfi -i testsrc2=size=64x48:rate=%d -t %d -c:v libx264 -sc_threshold 0 -g %d -f hls -hls_time 2 %s"
-                        .formatted(frameRate, 2 * SEGMENT_COUNT, 2 * frameRate, directory.resolve("live.m3u8")));
+                "-f lavfi -i testsrc2=size=64x48:rate=%d -t %d -c:v libx264 -sc_threshold 0 %s -f hls -hls_time 2 %s"
+                        .formatted(frameRate, 2 * SEGMENT_COUNT, options, directory.resolve("live.m3u8")));
         var segments = new ArrayList<byte[]>();
         for (int index = 0; index < SEGMENT_COUNT; index++) {
             segments.add(Files.readAllBytes(directory.resolve("live" + index + ".ts")));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leasefs.metadata.wire.ChunkServerRecord;
 import io.leasefs.protocol.wire.AllocatePipeline;
+import io.leasefs.testkit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -19,6 +20,17 @@ class UnevenDomainsTest {
     @Test
     void keepsReplicaInSecondSiteOfOneServer() {
         assertPipelinesSpanSites("b/hall-1/rack-1");
+    }
+
+    @Test
+    @ExpectedFailure("a site of one server with under 1/32 of the disks is taken for a typing error")
+    void keepsReplicaInSecondSiteOfOneServerBesideLargeSite() {
+        List<String> domains = new ArrayList<>(List.of("b/hall-1/rack-1"));
+        for (int index = 1; index < 40; index++) {
+            domains.add("a/hall-%d/rack-%d".formatted(index % 2, index));
+        }
+
+        assertPipelinesSpanSites(domains);
     }
 
     @Test
@@ -67,6 +79,10 @@ class UnevenDomainsTest {
         List<String> domains =
                 new ArrayList<>(List.of("a/hall-1/rack-1", "a/hall-1/rack-2", "a/hall-2/rack-3", "a/hall-2/rack-4"));
         domains.addAll(List.of(secondSiteDomains));
+        assertPipelinesSpanSites(domains);
+    }
+
+    private static void assertPipelinesSpanSites(List<String> domains) {
         ReplicaPlacer<FakeServer> placer =
                 FakeServer.createPlacer(FakeServer.createServers(domains.size(), domains::get));
         var random = new SplittableRandom(1);

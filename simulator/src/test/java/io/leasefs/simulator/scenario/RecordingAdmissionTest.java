@@ -9,6 +9,7 @@ import io.leasefs.client.QuotaClient;
 import io.leasefs.client.simulation.SimulatedClient;
 import io.leasefs.client.simulation.SimulatedCluster;
 import io.leasefs.client.write.AsyncWriter;
+import io.leasefs.protocol.CaptureTime;
 import io.leasefs.protocol.error.LeaseFsException;
 import io.leasefs.protocol.error.NoSpaceException;
 import io.leasefs.protocol.error.OverloadedException;
@@ -20,12 +21,14 @@ import io.leasefs.protocol.wire.MetadataResponse;
 import io.leasefs.protocol.wire.Quota;
 import io.leasefs.protocol.wire.ReportMessage;
 import io.leasefs.protocol.wire.ServerUsage;
+import io.leasefs.testkit.ExpectedFailure;
 import io.leasefs.testkit.MessageRewriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -212,20 +215,34 @@ class RecordingAdmissionTest {
         }
     }
 
-    /** The headroom is 8 chunks per server, so its quarter is less than the replicas of one file. */
     @Test
     void copiesOfSegmentsTakeAtMostAQuarterOfTheHeadroom() throws IOException {
-        usageEditor = usage -> {
-            usage.setCapacityBytes(400L * CHUNK_BYTES).setAvailableBytes(6L * CHUNK_BYTES);
-            usage.getFeedLoadBuilder().setBytesPerSecond(3);
-        };
-        runForSeconds(40);
-
-        for (int index = 0; index < 40; index++) {
-            uploadFile(Creation.SIZED, "/archive-" + index + "/0.ts");
-        }
+        copySegmentsIntoHeadroom();
 
         assertThat(uploadFile(Creation.SIZED, "/archive/0.ts")).isEqualTo("no space");
+    }
+
+    @Test
+    @ExpectedFailure("copies of media files use up the part of the headroom for the first segments of new cameras")
+    void keepsHeadroomForFirstSegmentsOfNewCameraAfterCopies() throws IOException {
+        copySegmentsIntoHeadroom();
+
+        for (int index = 0; index < 3; index++) {
+            assertThat(uploadFile(Creation.SIZED, "/live/" + index + ".ts")).isEqualTo("stored");
+            uploadManifest("/live/index.m3u8");
+        }
+    }
+
+    @Test
+    @ExpectedFailure("a video upload that its link limits has the pace of a camera")
+    void quotaEndsChunkedVideoUploadThatItsLinkLimits() throws IOException {
+        assertThat(uploadIntoFullQuota(true, 64 << 10)).isEqualTo("no space");
+    }
+
+    @Test
+    @ExpectedFailure("the writer measures the pauses between its batches, which exceed 10 ms at 3 MiB/s")
+    void quotaEndsChunkedUploadOverSlowerLink() throws IOException {
+        assertThat(uploadIntoFullQuota(false, 16 << 10)).isEqualTo("no space");
     }
 
     /** A third of the headroom is free. */
@@ -248,6 +265,39 @@ class RecordingAdmissionTest {
 
         assertThat(response.hasFailure() ? response.getFailure().getCode() : null)
                 .isEqualTo(expectedCode);
+    }
+
+    /** The headroom is 8 chunks per server, so its quarter is less than the replicas of one file. */
+    private void copySegmentsIntoHeadroom() throws IOException {
+        usageEditor = usage -> {
+            usage.setCapacityBytes(400L * CHUNK_BYTES).setAvailableBytes(6L * CHUNK_BYTES);
+            usage.getFeedLoadBuilder().setBytesPerSecond(3);
+        };
+        runForSeconds(40);
+
+        for (int index = 0; index < 40; index++) {
+            uploadFile(Creation.SIZED, "/archive-" + index + "/0.ts");
+        }
+    }
+
+    /** The link delivers a block every 5 ms for 5 s. If {@code isVideo}, each block has a frame of 40 ms. */
+    private String uploadIntoFullQuota(boolean isVideo, int blockBytes) throws IOException {
+        AsyncWriter writer = createFile(cluster.createClient().getAsyncClient(), Creation.CHUNKED, "/exports/file");
+        startShortage(Shortage.QUOTA, "/exports");
+        try {
+            for (int index = 0; index < 1000; index++) {
+                if (isVideo) {
+                    writer.startPacket(new CaptureTime(1_000_000 + 40_000L * index, index % 25 == 0, index == 0));
+                }
+                CompletableFuture<?> write = writer.write(ByteBuffer.allocate(blockBytes));
+                cluster.runFor(Duration.ofMillis(5));
+                cluster.waitForResult(write);
+            }
+            cluster.waitForResult(writer.close());
+            return "stored";
+        } catch (NoSpaceException _) {
+            return "no space";
+        }
     }
 
     private void startShortage(Shortage shortage, String directory) throws IOException {
