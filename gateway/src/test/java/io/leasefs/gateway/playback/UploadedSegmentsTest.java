@@ -121,7 +121,8 @@ class UploadedSegmentsTest {
     }
 
     @Test
-    @ExpectedFailure("the frames before a file's first key frame are omitted, although the previous file has their references")
+    @ExpectedFailure(
+            "the frames before a file's first key frame are omitted, although the previous file has their references")
     void keepsFramesOfSegmentsThatStartBetweenKeyFrames() throws Exception {
         List<byte[]> segments = encodeSegments(25, "-g 75 -bf 0 -hls_flags split_by_time");
         for (int index = 0; index < 3; index++) {

@@ -48,6 +48,7 @@ public final class FootagePages {
         Inode root = state.getNamespace().resolvePath(path);
         if (root instanceof DirectoryInode directory) {
             checkSingleFeed(state, path);
+            pages.addDefinedFeed(path);
             pages.walkTree(directory);
         } else if (root instanceof FileInode file) {
             pages.addFile(file);
@@ -119,15 +120,27 @@ public final class FootagePages {
         }
     }
 
+    /** The files of a feed that has been paused for long, or of its earlier days, have no feed record. */
+    private void addDefinedFeed(FilePath path) {
+        for (int nameCount = 1; nameCount <= path.names().size(); nameCount++) {
+            String directory = path.getPrefix(nameCount).toString();
+            if (state.getIngestTable().findFeed(directory) != null) {
+                addFeedName(directory);
+            }
+        }
+    }
+
     private void addFeed(FileInode file) {
         FeedRecord feed = page.getFeedHashesCount() < 2 ? state.getFeeds().findFeed(file.id()) : null;
         if (feed != null) {
-            long hash = Hashing.murmur3_128()
-                    .hashUnencodedChars(DrainNames.getCameraName(feed.getName()))
-                    .asLong();
-            if (!page.getFeedHashesList().contains(hash)) {
-                page.addFeedHashes(hash);
-            }
+            addFeedName(DrainNames.getCameraName(feed.getName()));
+        }
+    }
+
+    private void addFeedName(String name) {
+        long hash = Hashing.murmur3_128().hashUnencodedChars(name).asLong();
+        if (!page.getFeedHashesList().contains(hash)) {
+            page.addFeedHashes(hash);
         }
     }
 

@@ -2,10 +2,13 @@ package io.leasefs.metadata.namespace;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.leasefs.protocol.CaptureRuns;
 import io.leasefs.protocol.wire.CaptureRun;
+import io.leasefs.protocol.wire.ChangeFeeds;
 import io.leasefs.protocol.wire.EditRequest;
 import io.leasefs.protocol.wire.ErrorCode;
+import io.leasefs.protocol.wire.FeedDefinition;
 import io.leasefs.protocol.wire.FootagePage;
 import io.leasefs.protocol.wire.ListFootage;
 import io.leasefs.protocol.wire.MetadataResponse;
@@ -15,6 +18,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FootagePagesTest {
     private static final long START_MILLIS = 1_800_000_000_000L;
@@ -95,6 +100,29 @@ class FootagePagesTest {
 
         assertThat(pageCount).isEqualTo(3);
         assertThat(paths).isEqualTo(expectedPaths.stream().sorted().toList());
+    }
+
+    /** The leader knows no file of a feed that has been paused for a day, and none in the directory of an earlier day. */
+    @ParameterizedTest
+    @CsvSource({"/cameras/1, 1", "/cameras/1/2027-01-09, 1", "/cameras/10, 0"})
+    void reportsDefinedFeedWhoseDirectoryContainsPath(String path, int expectedFeedCount) throws IOException {
+        driver.applyRequest(EditRequest.newBuilder()
+                .setChangeFeeds(ChangeFeeds.newBuilder()
+                        .setOperation(ChangeFeeds.Operation.ADD)
+                        .addFeeds(FeedDefinition.newBuilder()
+                                .setDirectory("/cameras/1")
+                                .setSource(ByteString.copyFromUtf8("rtsp://camera/stream")))));
+        recordFile("/cameras/1/2027-01-09/a.ts", List.of(createRun(0)));
+        recordFile("/cameras/10/a.ts", List.of(createRun(0)));
+
+        assertThat(countFeeds(path)).isEqualTo(expectedFeedCount);
+    }
+
+    private int countFeeds(String path) throws IOException {
+        return FootagePages.buildPage(
+                        driver.getState(),
+                        ListFootage.newBuilder().setPath(path).build())
+                .getFeedHashesCount();
     }
 
     private static CaptureRun createRun(int index) {
