@@ -92,13 +92,13 @@ final class DestagingCosts {
         return behindEndNanos - nowNanos > 0;
     }
 
-    /** Returns the rate of the steps while nothing else uses the disk, or infinity before it is known. */
+    /** Returns the rate of the steps while nothing else uses the disk, or infinity before the first long one. */
     double getPeakBytesPerSecond() {
         return peakBytesPerSecond == 0 ? Double.POSITIVE_INFINITY : peakBytesPerSecond;
     }
 
     double estimateFeedBytesPerSecond() {
-        return USABLE_FRACTION * getPeakBytesPerSecond();
+        return nanosPerByte.count < MIN_RATE_SAMPLE_COUNT ? Double.POSITIVE_INFINITY : USABLE_FRACTION * peakBytesPerSecond;
     }
 
     /** Returns the usual time of a step, whatever its size. */
@@ -118,11 +118,9 @@ final class DestagingCosts {
     /** The peak follows the faster quartile, because a step may also have waited for a read or a flush. */
     private void recordRate(double sampleNanosPerByte, long nowNanos) {
         nanosPerByte.addSample(sampleNanosPerByte);
-        if (nanosPerByte.count >= MIN_RATE_SAMPLE_COUNT) {
-            double decay = StrictMath.pow(0.5, Math.max(0, nowNanos - peakNanos) / PEAK_HALF_LIFE_NANOS);
-            peakBytesPerSecond = Math.max(1e9 / nanosPerByte.lowerQuartile, peakBytesPerSecond * decay);
-            peakNanos = nowNanos;
-        }
+        double decay = nanosPerByte.count <= MIN_RATE_SAMPLE_COUNT ? 0 : StrictMath.pow(0.5, Math.max(0, nowNanos - peakNanos) / PEAK_HALF_LIFE_NANOS);
+        peakBytesPerSecond = Math.max(1e9 / nanosPerByte.lowerQuartile, peakBytesPerSecond * decay);
+        peakNanos = nowNanos;
     }
 
     private double subtractSyncNanos(Journal.DestagingStep step, double durationNanos) {

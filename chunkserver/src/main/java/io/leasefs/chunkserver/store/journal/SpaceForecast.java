@@ -30,8 +30,8 @@ final class SpaceForecast {
     /** Beyond that, the capacity for feeds falls by twice the share of the journal that they add, at most to this fraction. */
     private static final double MIN_SUSTAINED_FRACTION = 0.75;
 
-    /** Destaging runs this many steps at once, and those of one replica one at a time. */
-    private static final int CONCURRENT_STEP_COUNT = 3;
+    /** Each step of a replica waits for the three that run at once. */
+    private static final int STEP_TIME_FACTOR = 4;
 
     private final long usableBytes;
     private final long reserveBytes;
@@ -75,7 +75,7 @@ final class SpaceForecast {
             long addedBytes = (long) (retention.bytesPerSecond() * queueSeconds);
             double ownSeconds =
                     retention.needsSync() ? costs.estimateSyncSeconds(retention.unwrittenBytes() + addedBytes) : 0;
-            double releaseSeconds = queueSeconds + CONCURRENT_STEP_COUNT * ownSeconds;
+            double releaseSeconds = queueSeconds + STEP_TIME_FACTOR * ownSeconds;
             queueSeconds += ownSeconds;
             overdueBytes += retention.overdueBytes();
             overdueFeedBytes += retention.isBulk() ? 0 : retention.overdueBytes();
