@@ -25,12 +25,16 @@ final class FeedAdmission {
     /** A disk whose last feed has moved on will soon get another, which must find room in the journal. */
     private static final long FEED_MEMORY_NANOS = Duration.ofMinutes(1).toNanos();
 
-    /** The capacity returns over this time. A trim would otherwise admit feeds that fill the write buffers and wait again. */
-    private static final double RECOVERY_NANOS = Duration.ofSeconds(4).toNanos();
+    /**
+     * After an excess, the admitted rate follows this fraction of the forecast's limit, which swings with each sync and seal. At the limit itself, each
+     * swing would stop many feeds, whose hedges and catching up then add to the load.
+     */
+    private static final double STEADY_FRACTION = 0.8;
 
-    /** It returns from the level before a brief shortage, which halves in this time. */
-    private static final double SHORTAGE_HALF_LIFE_NANOS =
-            Duration.ofMillis(250).toNanos();
+    /** The time constants with which it follows. */
+    private static final double DECREASE_NANOS = Duration.ofSeconds(2).toNanos();
+
+    private static final double INCREASE_NANOS = Duration.ofSeconds(8).toNanos();
 
     /** A cold process or a busy host is slow for less than this. */
     private static final long MIN_OVERLOAD_NANOS = Duration.ofSeconds(10).toNanos();
@@ -54,7 +58,7 @@ final class FeedAdmission {
     private long excessBytesPerSecond;
     private long deficitBytes;
     private double previousCapacity = Double.POSITIVE_INFINITY;
-    private double recoveredBytesPerSecond;
+    private double steadyBytesPerSecond;
 
     /** Whether a larger journal would have admitted more at the last update. */
     private boolean isLimitedBySpace;
@@ -134,12 +138,8 @@ final class FeedAdmission {
                 .sum();
         lastFeedNanoTime = activeFeeds.isEmpty() ? lastFeedNanoTime : Long.valueOf(nowNanos);
         boolean hadExcess = excessBytesPerSecond > 0;
-        double limit = hadExcess
-                ? recoveredBytesPerSecond + intervalNanos / RECOVERY_NANOS * getSustainedBytesPerSecond()
-                : demandBytesPerSecond;
-        capacity = Math.min(capacity, limit);
-        recoveredBytesPerSecond = Math.max(
-                capacity, recoveredBytesPerSecond * StrictMath.pow(0.5, intervalNanos / SHORTAGE_HALF_LIFE_NANOS));
+        updateSteadyRate(hadExcess, capacity, intervalNanos);
+        capacity = Math.min(capacity, steadyBytesPerSecond);
         addedBytesPerSecond = 0;
         excessBytesPerSecond = 0;
         isLimitedBySpace = capacity < Math.min((double) demandBytesPerSecond, forecast.getSustainedBytesPerSecond());
@@ -173,6 +173,16 @@ final class FeedAdmission {
                 .setHasSmallJournal(isOverloaded && isLimitedBySpace)
                 .setIsDestagingBehind(costs.isBehind(updateNanos))
                 .build();
+    }
+
+    private void updateSteadyRate(boolean hadExcess, double capacity, long intervalNanos) {
+        double rate = Math.max(capacity, steadyBytesPerSecond);
+        if (hadExcess) {
+            double targetRate = Math.clamp(STEADY_FRACTION * forecast.getMaxBytesPerSecond(), 0, forecast.getSustainedBytesPerSecond());
+            double change = targetRate - steadyBytesPerSecond;
+            rate = steadyBytesPerSecond + change * Math.min(1, intervalNanos / (change < 0 ? DECREASE_NANOS : INCREASE_NANOS));
+        }
+        steadyBytesPerSecond = Math.min(rate, (double) demandBytesPerSecond);
     }
 
     /** The oldest feed is admitted whatever its rate. */

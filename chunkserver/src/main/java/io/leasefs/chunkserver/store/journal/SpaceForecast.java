@@ -13,9 +13,9 @@ import java.util.List;
  */
 final class SpaceForecast {
     /** The multiples of the feeds' rate at which each of the three begins. */
-    private static final double SYNC_MARGIN = 2;
+    private static final double SYNC_MARGIN = 2.25;
 
-    private static final double BULK_MARGIN = 1.6;
+    private static final double BULK_MARGIN = 1.8;
     private static final double FEED_MARGIN = 1.25;
 
     /** Beyond the fill at which the disk counts as slow, a sixteenth of the journal remains for the oldest feeds, with this margin. */
