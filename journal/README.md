@@ -60,6 +60,7 @@ describes the code of its time, and some of the commits that it names are not in
 - [full-disks](full-disks.md): the layout of a nearly full disk, checkpoints, start-up and heap
 - [write-behind](write-behind.md): random deletions on a full disk, and why holes are not punched
 - [feed-shares](feed-shares.md): keeping a running feed's wait beside bulk writers and in an overload
+- [journal-admission](journal-admission.md): admitting writes by the time that destaging needs to free the journal
 - [chunk-journal](chunk-journal.md): a journal in front of the replica files, on an SSD or on each disk
 - [chunk-server-start](chunk-server-start.md): the JVM's start, and loading millions of replicas
 - [inventory](inventory.md): starting without a listing of the replica files
