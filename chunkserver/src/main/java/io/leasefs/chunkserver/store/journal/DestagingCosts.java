@@ -98,7 +98,9 @@ final class DestagingCosts {
     }
 
     double estimateFeedBytesPerSecond() {
-        return nanosPerByte.count < MIN_RATE_SAMPLE_COUNT ? Double.POSITIVE_INFINITY : USABLE_FRACTION * peakBytesPerSecond;
+        return nanosPerByte.count < MIN_RATE_SAMPLE_COUNT
+                ? Double.POSITIVE_INFINITY
+                : USABLE_FRACTION * peakBytesPerSecond;
     }
 
     /** Returns the usual time of a step, whatever its size. */
@@ -118,7 +120,9 @@ final class DestagingCosts {
     /** The peak follows the faster quartile, because a step may also have waited for a read or a flush. */
     private void recordRate(double sampleNanosPerByte, long nowNanos) {
         nanosPerByte.addSample(sampleNanosPerByte);
-        double decay = nanosPerByte.count <= MIN_RATE_SAMPLE_COUNT ? 0 : StrictMath.pow(0.5, Math.max(0, nowNanos - peakNanos) / PEAK_HALF_LIFE_NANOS);
+        double decay = nanosPerByte.count <= MIN_RATE_SAMPLE_COUNT
+                ? 0
+                : StrictMath.pow(0.5, Math.max(0, nowNanos - peakNanos) / PEAK_HALF_LIFE_NANOS);
         peakBytesPerSecond = Math.max(1e9 / nanosPerByte.lowerQuartile, peakBytesPerSecond * decay);
         peakNanos = nowNanos;
     }

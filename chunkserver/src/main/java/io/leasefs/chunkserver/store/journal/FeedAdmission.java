@@ -178,9 +178,11 @@ final class FeedAdmission {
     private void updateSteadyRate(boolean hadExcess, double capacity, long intervalNanos) {
         double rate = Math.max(capacity, steadyBytesPerSecond);
         if (hadExcess) {
-            double targetRate = Math.clamp(STEADY_FRACTION * forecast.getMaxBytesPerSecond(), 0, forecast.getSustainedBytesPerSecond());
+            double targetRate = Math.clamp(
+                    STEADY_FRACTION * forecast.getMaxBytesPerSecond(), 0, forecast.getSustainedBytesPerSecond());
             double change = targetRate - steadyBytesPerSecond;
-            rate = steadyBytesPerSecond + change * Math.min(1, intervalNanos / (change < 0 ? DECREASE_NANOS : INCREASE_NANOS));
+            rate = steadyBytesPerSecond
+                    + change * Math.min(1, intervalNanos / (change < 0 ? DECREASE_NANOS : INCREASE_NANOS));
         }
         steadyBytesPerSecond = Math.min(rate, (double) demandBytesPerSecond);
     }
