@@ -347,7 +347,8 @@ public final class CaptureTimer {
         long timeMillis = previous.getValue().timeMillis();
         for (FrameTimes frame : Lists.reverse(recentFrames)) {
             if (frame.offset < endOffset) {
-                timeMillis = frame.endMillis;
+                // A key frame at the end of a burst can have a mark with its uncorrected time.
+                timeMillis = Math.max(timeMillis, frame.endMillis);
                 break;
             }
         }
