@@ -107,12 +107,28 @@ final class PiecePlanner {
                         new Selection(run, fromMillis, false, isContinuation, listSuccessors(previous, runs, index)));
             } else if (run.endMillis() > previous.endMillis() + 2 * ROUNDING_MILLIS
                     && previous.endMillis() < toMillis) {
-                selections.add(selectOverlappingRun(previous, runs, index));
+                addOverlappingRun(selectOverlappingRun(previous, runs, index), previous, runs.subList(0, index));
             } else {
                 continue;
             }
             previous = run;
         }
+    }
+
+    /** If the successor has rolled over before the end of {@code previous}, only the run before that roll-over may have a common frame. */
+    private void addOverlappingRun(Selection selection, Run previous, List<Run> earlierRuns) {
+        if (!isFollowing && selection.overlapsPrevious && selection.successors.isEmpty()) {
+            for (int index = earlierRuns.size() - 1; !earlierRuns.get(index).equals(previous); index--) {
+                Run skipped = earlierRuns.get(index);
+                if (selection.run.startMillis() >= fromMillis && continuesRun(skipped, selection.run)) {
+                    selections.add(new Selection(
+                            skipped, Math.max(fromMillis, skipped.endMillis() - SKEW_MILLIS), true, false, List.of()));
+                    selections.add(new Selection(selection.run, fromMillis, false, true, List.of()));
+                    return;
+                }
+            }
+        }
+        selections.add(selection);
     }
 
     private Selection selectOverlappingRun(Run previous, List<Run> runs, int index) {

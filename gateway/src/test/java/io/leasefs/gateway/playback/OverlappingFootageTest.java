@@ -15,6 +15,7 @@ import io.leasefs.client.playback.Timeline;
 import io.leasefs.gateway.playback.TestFeed.Format;
 import io.leasefs.gateway.playback.TestFeed.Source;
 import io.leasefs.gateway.playback.TestFeed.Upload;
+import io.leasefs.protocol.CaptureTime;
 import io.leasefs.protocol.DrainNames;
 import io.leasefs.testkit.Clips;
 import io.leasefs.testkit.ExpectedFailure;
@@ -193,6 +194,35 @@ class OverlappingFootageTest extends FootageTestCase {
         feed.recordFile(feed.remuxSource(source, 18), 18);
 
         assertThat(decodeClip(0, 60)).isEqualTo(source.frames());
+    }
+
+    /** The successor rolls over where the primary ends, so only its first file, which ends before the primary, has common frames. */
+    @ParameterizedTest
+    @ValueSource(doubles = {0.5, 1.5, 3.5})
+    void hasEachFrameOnceIfSuccessorWithEarlierTimesRollsOverAtEndOfPrimary(double skewSeconds) throws Exception {
+        Source source = feed.encodeSource(Format.TS, 14, " -an -bf 0 -s 64x48");
+        Upload primary = feed.startUpload(source);
+        primary.writeSeconds(0, 8, skewSeconds);
+        primary.writer.closeAtEnd();
+        recordRun("a.ts", feed.remuxSource(source, 5), 5, 8, true);
+        recordRun("b.ts", feed.remuxSource(source, 8), 8, 14, false);
+
+        assertThat(decodeClip(0, 60)).isEqualTo(source.frames());
+    }
+
+    /** Records the start of an MPEG-TS {@code source} into a file, which continues a roll-over unless {@code isDiscontinuity}. */
+    private void recordRun(String name, Source source, int startSecond, int endSecond, boolean isDiscontinuity)
+            throws IOException {
+        try (LeaseFsOutputStream output = client.createFile(feed.path + "/day 0/" + name)) {
+            int frameCount = 25 * (endSecond - startSecond);
+            for (int index = 0; index < frameCount; index++) {
+                long timeMicros = 1000 * getTime(startSecond + index / 25.0).toEpochMilli();
+                if (index % 25 == 0 || index == frameCount - 1) {
+                    output.startPacket(new CaptureTime(timeMicros, index % 25 == 0, isDiscontinuity && index == 0));
+                }
+                output.write(source.units().get(index));
+            }
+        }
     }
 
     @Test
