@@ -20,7 +20,7 @@ class InitialBurstTest {
                     new PrimaryFrame(offset, 0, 100, false, index == 0 ? Continuity.JUMP : Continuity.CONTINUOUS));
         }
         // The times of the burst are corrected after the start of the last frame, and before its type is known.
-        var unused = timer.findFrameTime(20 * FRAME_BYTES);
+        var _ = timer.findFrameTime(20 * FRAME_BYTES);
         timer.markKeyFrame(0);
 
         TimeMark endMark = requireNonNull(timer.findEndMark(21 * FRAME_BYTES));
