@@ -129,10 +129,82 @@ That fits TCP's retransmission back-off on a saturated tunnel, ended by the clie
 The question: with recorders that open their next file ahead, how far is the worst flush wait from the bare relay's, without a fault, at a roll-over and after the loss of a zone? And does an
 inline roll-over still collapse? One machine can count the leader's packets, but it has no tunnels, and cannot hold 2,508 real servers. Six storage machines first check the build and the scripts.
 
+### Six storage machines
+
+72 servers and 259 feeds, with the same twelve servers per four cores. One run per row; each cell is the median and the worst of each feed's first flush, in ms.
+
+| Build | Inline roll-over | A zone killed |
+|---|---|---|
+| [paced reports](report-traffic.md) and [few reserves](reserves.md), while the feeds also opened a later file ahead | 1,827; 5,937 | 725; 2,671 |
+| the same without that file | 761; 1,899 | 434; 1,721 |
+| reserves wait after a slow first flush, and after a switch to a standby | 727; 1,723 | 188; 736 |
+
+The leader was idle, and the chunk servers' cores were saturated for 2 to 8 s. The first row was a mistake of the schedule. I expected TLS handshakes, but a profile had them at 4% and no method above 7%:
+every feed created and deleted about five chunks at once, on servers with a third of a core each. The machines differed between the rows, so the gains are not established.
+
+### Full size
+
+Commit ae5522d8, one run. 248 machines were not available, so 2,520 servers ran on 105 machines of eight cores, with 30 generators of six and 9,072 feeds. A server has the same third of a core as before. The plan had
+`--servers-per-host 24 --prepare-seconds 80` and the scenarios below, in that order. The feeds opened their next files during the first 30 s.
+
+| Period | Flush: p50; p99; worst | Limit: p50; p99; worst | Worst flush of the median machine; 90%; the last | The slowest 1% waited for |
+|---|---|---|---|---|
+| a rack of 120 paused | 27; 241; 1,667 | 19; 224; 1,564 | 616; 909; 1,667 | the hedge delay 28%, the first hop 25%, members 20% |
+| leader killed | 22; 133; 560 | 16; 174; 2,721 | 302; 436; 560 | members 32%, the hedge delay 26%, the first hop 23% |
+| no fault | 23; 152; 987 | 18; 199; 1,067 | 371; 495; 987 | the first hop 30%, members 28%, the hedge delay 19% |
+| roll-over, opened ahead | 27; 285; **3,836** | 19; 212; 1,625 | 545; 835; 3,836 | the first hop 43%, an earlier flush 12%, the generator's timer 12% |
+| its first flush | 73; 408; 904 | 33; 266; 412 in that second | | |
+| inline roll-over, its first flush | 1,368; 2,214; 3,456 | about 100 | 2,424; 2,955; 3,456 | the leader: on average 360 ms to close, 427 to create and 378 for the first chunk |
+| 24 servers paused | 19; 135; 812 | 13; 141; 635 | 316; 433; 812 | the first hop 31%, members 29%, the hedge delay 23% |
+| a zone of 840 killed | 28; 394; 1,673 | 16; 264; 981 | 1,386; 1,582; 1,673 | members 38%, the hedge delay 32%, the first hop 20% |
+| its next flush | 124; **1,194**; 1,673 | 38; 587; 862 in that second | | 391 feeds asked the leader, where 2,031 had |
+
+| Without a fault, % of the time | Computing in LeaseFS | Other computing | Withheld by the host | Idle | Hard disk busy | SSD busy | Sent, MB/s |
+|---|---|---|---|---|---|---|---|
+| storage machine | 25 | 10 | 15 | 50 | 11 | 2 | 45 |
+| generator | 14 | 12 | 8 | 66 | | | 80 |
+| metadata server | 13 | 8 | 6 | 73 | | | 1 |
+
+The servers listened after 8.8, 12.0 and 15.9 s, and the generators had read their files back after 52, 58 and 80 s, where a tunnel needs 35 to 56. **All 30 reported. No feed failed, and all 370 GB were correct with the zone down.**
+The only election was the injected one, and the view was complete 3 s after the kill.
+
+| | Before | Now | Target |
+|---|---|---|---|
+| worst wait without a fault, in the relay's | 3.4 | 0.9 | 2 |
+| p99 of the flush after a zone's loss, in the relay's of the period | 22 | **4.5** | 2 |
+| worst wait at a roll-over that was opened ahead | not run | 0.9 s in its first 5 s, as without a fault | as without a fault |
+| worst wait at an inline roll-over | 47 s | 3.5 s | 6 s |
+
+The earlier runs had other machines, and twice as many tunnels for the chunk servers. The relay's figures are about the same, but one run per build cannot separate the changes.
+
+**Why the last were last.** The 3,836 ms came 16 s after the roll-over, on a generator whose host then withheld 40% of its cores. Its relay waited 1,625 ms, and no other generator's flush more than 904. The slowest storage
+machines lost 48 to 64% of their cores in the same way.
+
 ## What stands in the way
 
-- **A roll-over of all feeds at once costs the leader too many packets.** Each file needs a close, a create and a first chunk, and then about six more chunks, each of which three servers report. Heartbeats alone keep the leader's tunnel 70% busy.
-  Without tunnels, [one loop completes 100,000 first flushes in 20 s](metadata-bursts.md), which would be 1.8 s for 9,000. The next steps are fewer heartbeats in a large cluster, and reserves that pass from one file to the next.
-  `record` and the ingest servers open their next file ahead, so their flushes do not wait for this. That was not run at this size.
-- **Without a fault the machines are the limit:** the median flush takes 1.3 to 1.5 times the relay's trip, and the tail follows the cores that a host withholds.
+- **A zone's loss moves every feed within one second,** and the machines that remain take half as many bytes again, plus the resent ones. The relay's own p99 rose to 587 ms in that second, which is half of the flushes'. The slowest flushes
+  waited over 1 s for a hedge, because a feed that has just moved to its standby asks for a new chunk only after that time. Without that delay the creations saturated the servers of the small cluster.
+- **An inline roll-over is three serial commits** at a leader whose loop was 65 to 80% busy and whose host withheld 31% of its cores. Sending the close with the create would save a third.
+- **The real leader sent 4,460 packets per second without a fault, and received 3,880.** [The emulation](leader-congestion.md) has 1,840 and 3,160. The likely cause is the hedges of this jittery network, each of which replaces a series of
+  reserves: a feed logged 38 chunks in 160 s. It was not traced.
+- **Raft's timeouts were raised to 8 s seven times in the 140 s,** so at this size a paused leader will often be replaced that late. Only a killed one was run.
 - **The full 9 GB/s were not run.** At the tunnels' rates they need over 500 machines, and above 256 the tunnels delay a first packet by up to seconds.
+
+## Twelve servers, old against new
+
+`reference-workload run --servers 12 --journal-directory --chunk-setting journal.size=1GiB --time-scale 0.4 --prepare-seconds 25` ran alternately on an idle AMD EPYC virtual machine of 32 cores. The host disturbed the first old run.
+
+| Worst flush wait, ms | 2a813c69 | ae5522d8 |
+|---|---|---|
+| none | 39, 24, 21 | 18, 20, 23 |
+| a server paused | 137, 43, 54 | 71, 52, 56 |
+| a rack cut off | 243, 65, 59 | **143, 218**, 65 |
+| a server killed | 71, 20, 43 | 38, 20, 17 |
+| the leader killed | 33, 30, 28 | **37, 35, 64** |
+| inline roll-over | 202, 101, 97 | 152, 89, 115 |
+| the same while the leader is paused | 566, 424, 440 | 479, 437, 478 |
+| all chunk servers restarted: from the kill until all feeds have resumed | 5,700, 4,800, 4,800 | 5,200, 4,700, 5,200 |
+| the same from when the last one listens | 1,702, 1,511, 1,321 | **2,031, 1,884, 2,164** |
+| chunks per feed | 29, 27, 28 | 17, 17, 18 |
+
+No p99 rose above the old range. The bold rows are worse, and were not traced. The servers listen 0.5 s sooner, which accounts for the last of them.
