@@ -124,3 +124,16 @@ whose tunnel is limited by CPU. The gains of the reused pipeline and of the idle
 
 Returning a pipeline with the create was again not built, because it saves one round trip of 2.6 ms. An application can overlap the close
 with the create through `closeAsync`. The benchmark does not, so that it stays comparable.
+
+## On loopback, before 0.3.0
+
+Six chunk servers on a tmpfs show neither a hard disk's queue nor a network. The table has the worst flush wait in ms of a build before 0.3.0, on an idle
+machine of 32 cores, without TLS, in three runs. 0.1.0 has two valid runs of the roll-over.
+
+| | That build | 0.1.0 |
+|---|---|---|
+| 500 feeds, leader paused | 12 to 17 | 12 to 18 |
+| 500 feeds, chunk server paused | 95 to 123 | 199 to 236 |
+| inline roll-over of 3,150 feeds | 109 to 162 | 166, 291 |
+| the same, leader killed; paused | 479 to 685; 554 to 620 | 688, 730; 739, 1,018 |
+| the same, chunk server killed | 145 to 163 | 142, 146 |
