@@ -210,7 +210,7 @@ public enum AlertKind {
     CLUSTER_OVERLOADED(
             CRITICAL,
             "the same on most servers, so new writers other than named feeds are refused",
-            "stop the newest feeds, add disks, or put the journals on SSDs"),
+            "stop the newest feeds, add disks, put the journals on SSDs, or raise `journal.size` if the alert says so"),
     MIGRATION_RUNNING(
             WARNING,
             "the named servers are [converting disks](../guides/upgrade.md#the-migration-of-log-disks) of an earlier release",
