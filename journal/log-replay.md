@@ -207,5 +207,8 @@ With 100,000 feeds the leader used 248, because [the slices no longer merged](bu
 | `--leases 9000 --full-log` | 27.7, 22.6, 21.3 | 21.2, 19.5, 20.3 |
 | `--leases 100000 --sessions 200` | 41.1, 33.4, 38.6 | 30.3, 33.6, 30.1 |
 
+A second series of the last row also had the [paced reports](report-traffic.md) and [few reserves](reserves.md): 31.6, 33.6 and 31.7 s, against 46.4 on a disturbed host, 34.6 and 35.8. They cut the benchmark's CPU time
+by a quarter, and did not shorten the start. That build was not profiled, and its servers reconnect up to 2 s later. **P6's 30 s are still missed with 100,000 feeds.**
+
 **What stands in the way.** With 9,000 writers the start is bound by its 150 to 215 CPU seconds on that processor, and no method has a tenth of them. Locations from the server's own disk would remove the 1.9 GB of reports and the merge,
 but need a new stored format. With 100,000 feeds the leader's loop is the limit: 21 CPU seconds, of which 5.5 take the open replicas, 4.7 replay the log and the rest serve the feeds' backlog.
